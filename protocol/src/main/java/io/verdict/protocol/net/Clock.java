@@ -1,0 +1,16 @@
+package io.verdict.protocol.net;
+
+/** The only source of time for state machines. */
+public interface Clock {
+  /** Returns monotonic time. It is never negative, and unrelated to any other process's value. */
+  long getMonotonicNanos();
+
+  /**
+   * Returns monotonic time that excludes this loop's own pauses. Failure detectors use it, so that
+   * a paused process does not suspect its peers when it resumes.
+   */
+  long getActiveNanos();
+
+  /** Returns wall-clock time, which may be skewed or step. Correctness never depends on it. */
+  long getWallClockMillis();
+}

@@ -1,0 +1,39 @@
+package io.verdict.protocol.net;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread that owns state machines, their timers and their connections.
+ *
+ * <p>An iteration delivers received messages, runs tasks and due timers, runs the tasks passed to
+ * {@link #runBeforeFlush}, and then writes each connection's buffered messages with one system
+ * call. Only {@link #execute} and the {@link Clock} methods may be called from other threads.
+ */
+public interface EventLoop extends Clock, Executor {
+  /** Runs {@code task} on this loop, after the tasks that the calling thread submitted earlier. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Runs {@code task} repeatedly, {@code delayNanos} after the previous run. */
+  Timer scheduleRepeating(long delayNanos, Runnable task);
+
+  /** Runs {@code task} once at the end of this iteration; such a task may add further ones. */
+  void runBeforeFlush(Runnable task);
+
+  RandomGenerator getRandom();
+
+  /**
+   * Opens a connection to the remote event loop that owns {@code groupId}, which is the loop with
+   * index {@code groupId % loopCount}. The handler is never called from within this method.
+   */
+  Connection connect(Address address, int groupId, ConnectionHandler handler);
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}
