@@ -1,0 +1,32 @@
+package io.verdict.protocol.net;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The event loops and listeners of one node or client. Any thread may call its methods. */
+public interface Network extends AutoCloseable {
+  /** The largest encoded message. Sending a larger one is an invariant violation. */
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  List<EventLoop> getLoops();
+
+  /** Sets the identity presented in later handshakes. Clients have none, which is the default. */
+  void setLocalIdentity(@Nullable NodeIdentity identity);
+
+  /**
+   * Accepts connections at {@code address} until the result is closed, which leaves accepted
+   * connections open.
+   *
+   * @param handlerForLoop maps a loop index to its handler; called on that loop, per connection
+   * @throws IOException if {@code address} cannot be bound
+   */
+  Closeable listen(Address address, IntFunction<ConnectionHandler> handlerForLoop)
+      throws IOException;
+
+  /** Closes all listeners and connections, without calling handlers, and stops the loops. */
+  @Override
+  void close();
+}
