@@ -1,0 +1,63 @@
+package io.verdict.protocol.cluster;
+
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Connection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's view of the cluster and its connections to it. A client has one, and so has each
+ * loop of a node. Delivery is at most once: senders resend when {@link Listener#onRouteChange} is
+ * called, and on a slow timer.
+ */
+public interface ClusterView {
+  /** Returns null until a bootstrap server has answered. */
+  @Nullable ClusterDescription getDescription();
+
+  ClusterMetadata getMetadata();
+
+  /** Returns the last known leader of any kind of group, or {@code NodeIdentity.NO_NODE}. */
+  int getLeaderId(int groupId);
+
+  /**
+   * For the metadata log or a shard, returns whether its leader has shown within the last 2 s that
+   * it has a quorum. For a partition, returns whether a majority of its replicas is alive.
+   */
+  boolean hasQuorum(int groupId);
+
+  /**
+   * Returns the connection to the loop that owns {@code groupId} on {@code nodeId}, and opens it if
+   * needed. Returns null while the address is unknown or a reconnect is being delayed.
+   */
+  @Nullable Connection getConnection(int nodeId, int groupId);
+
+  /** Sends {@code message} to the group's leader. Returns false if it was certainly not sent. */
+  default boolean sendToLeader(int groupId, Message message) {
+    Connection connection = getConnection(getLeaderId(groupId), groupId);
+    if (connection != null) {
+      connection.send(message);
+    }
+    return connection != null;
+  }
+
+  void addListener(Listener listener);
+
+  /** Receives changes, on the view's event loop. */
+  interface Listener {
+    /**
+     * Called when a group has a new leader or term, or when its leader is reachable again after a
+     * connection failed. Messages sent to it earlier may have been lost.
+     */
+    default void onRouteChange(int groupId) {}
+
+    /**
+     * Called after the description or the metadata changed, before any resulting {@link
+     * #onRouteChange}.
+     *
+     * @param changedGroupIds the partitions that were created, changed or deleted, or whose topic's
+     *     settings changed
+     */
+    default void onMetadataChange(int[] changedGroupIds) {}
+  }
+}

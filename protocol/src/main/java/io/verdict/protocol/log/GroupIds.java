@@ -1,0 +1,30 @@
+package io.verdict.protocol.log;
+
+/**
+ * The id space of replicated groups. A partition's id is never reused, so a request for a deleted
+ * topic cannot reach a new topic of the same name.
+ */
+public final class GroupIds {
+  public static final int METADATA = 0;
+  public static final int MAX_SHARD_COUNT = 255;
+  public static final int FIRST_PARTITION = MAX_SHARD_COUNT + 1;
+
+  private GroupIds() {}
+
+  public static int getShardGroupId(int shard) {
+    return shard + 1;
+  }
+
+  public static int getShard(int groupId) {
+    return groupId - 1;
+  }
+
+  public static boolean isPartition(int groupId) {
+    return groupId >= FIRST_PARTITION;
+  }
+
+  /** Returns the index of the event loop that owns {@code groupId} on a node. */
+  public static int getLoopIndex(int groupId, int loopCount) {
+    return Math.floorMod(groupId, loopCount);
+  }
+}

@@ -1,0 +1,26 @@
+package io.verdict.protocol.metadata;
+
+import java.util.Collection;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A committed prefix of the metadata log. It is confined to one event loop and never goes back. */
+public interface ClusterMetadata {
+  /** Returns the index of the last applied entry, or 0 before any metadata has arrived. */
+  long getVersion();
+
+  @Nullable BrokerMetadata getBroker(int nodeId);
+
+  Collection<BrokerMetadata> getBrokers();
+
+  @Nullable TopicMetadata getTopic(String name);
+
+  @Nullable TopicMetadata getTopic(UUID topicId);
+
+  Collection<TopicMetadata> getTopics();
+
+  @Nullable PartitionMetadata getPartition(int groupId);
+
+  /** Returns the next partition group id. A lower id without a partition was deleted. */
+  int getNextGroupId();
+}

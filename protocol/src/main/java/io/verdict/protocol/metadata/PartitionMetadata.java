@@ -1,0 +1,28 @@
+package io.verdict.protocol.metadata;
+
+import io.verdict.protocol.log.ReplicaId;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A partition's placement and appointed leader.
+ *
+ * @param replicaNodeIds the brokers that host a replica
+ * @param targetNodeIds the voters that the leader must reach by membership changes; a subset of
+ *     {@code replicaNodeIds}, and equal to it except during a reassignment
+ * @param initialVoters the membership before the first entry. It is emptied before any replica is
+ *     removed, so that a replica created again is never mistaken for a founding one
+ * @param leaderId the appointed leader, or {@code NodeIdentity.NO_NODE}
+ * @param leaderIncarnationId the only run of that node that may use {@code leaderEpoch}
+ * @param leaderEpoch the Raft term
+ */
+public record PartitionMetadata(
+    int groupId,
+    UUID topicId,
+    int partitionIndex,
+    int[] replicaNodeIds,
+    int[] targetNodeIds,
+    List<ReplicaId> initialVoters,
+    int leaderId,
+    long leaderIncarnationId,
+    int leaderEpoch) {}

@@ -1,0 +1,62 @@
+package io.verdict.server.raft;
+
+import io.verdict.protocol.log.LogEntry;
+import java.util.List;
+
+/** One replica's term, vote, entries and snapshots. It is confined to its event loop. */
+public interface GroupLog extends LogReader {
+  int getGroupId();
+
+  /**
+   * Connects the log to its replica and returns the latest stored snapshot. All later entries are
+   * in memory, and are applied again as they are known to be committed.
+   */
+  Snapshot attach(Owner owner);
+
+  long getCurrentTerm();
+
+  /** Returns the node that this replica voted for in the current term, or -1. */
+  int getVotedFor();
+
+  void setTermAndVote(long term, int votedFor);
+
+  /** Returns an index that was applied before the restart; it may lag. */
+  long getRecoveredCommitIndex();
+
+  long getLastIndex();
+
+  /** Returns the term of an index from the base index to the last index, without I/O. */
+  long getTerm(long index);
+
+  /**
+   * Stores {@code entry} at {@code index}, which is above the applied index and at most one past
+   * the last index. Entries from {@code index} on are discarded first.
+   */
+  void append(long index, LogEntry entry);
+
+  /**
+   * Declares the next entry committed and applied, so that it may move to a segment.
+   *
+   * @param nextOffset the state machine's next offset after the entry; it never decreases
+   * @param maxTimestamp the highest record timestamp so far, or -1; it never decreases
+   */
+  void markApplied(long index, long nextOffset, long maxTimestamp);
+
+  /** Discards all entries and continues after {@code snapshot}, which counts as applied. */
+  void installSnapshot(Snapshot snapshot);
+
+  /** Replaces a range reported to {@link Owner#onCorruption} with another replica's entries. */
+  void repairEntries(long firstIndex, List<LogEntry> entries);
+
+  /** The replica that uses a log. Storage calls it on the event loop, never from within a call. */
+  interface Owner {
+    /** Returns the state at the applied index, for a checkpoint or the head of a new segment. */
+    Snapshot createSnapshot();
+
+    /** Runs {@code onDurable} once state that is kept outside snapshots is durable up to now. */
+    void flushExternalState(Runnable onDurable);
+
+    /** Reports committed entries, from firstIndex to lastIndex, that failed their checksum. */
+    void onCorruption(long firstIndex, long lastIndex);
+  }
+}

@@ -1,0 +1,39 @@
+package io.verdict.server.raft;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The durable logs of the groups that one event loop owns. Changes take effect in memory at once,
+ * and become durable in the order in which they were made, across all groups.
+ */
+public interface LogStore {
+  /** Returns the existing logs. Each is attached or deleted before the loop handles a message. */
+  List<GroupLog> getLogs();
+
+  /** Creates a log that starts after {@code base}. A deleted group id may be created again. */
+  GroupLog createLog(int groupId, Snapshot base);
+
+  void deleteLog(int groupId);
+
+  /**
+   * Starts a sync of all changes so far at the end of this iteration. Changes that nobody asks to
+   * sync become durable with the next sync. Returns the sync number that will cover them.
+   */
+  long requestSync();
+
+  /** Sets the listener that is given, in increasing order, the highest completed sync number. */
+  void setSyncListener(LongConsumer listener);
+
+  /** Returns the node's durable WAL position. A restart never recovers a lower one. */
+  long getSyncedWalPosition();
+
+  /** Returns how long the oldest incomplete sync has been waiting, or 0. */
+  long getStallNanos();
+
+  /** Returns whether so much is waiting for the disk that new entries must be refused. */
+  boolean isBacklogged();
+
+  /** Returns whether free space is below the reserve, so that new data must be refused. */
+  boolean isDiskFull();
+}

@@ -1,0 +1,68 @@
+package io.verdict.server.raft;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.ReplicaId;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's member of one Raft group. It is confined to its event loop. */
+public interface Replica {
+  int getGroupId();
+
+  long getTerm();
+
+  /** Returns the leader of the current term, or -1 if it is unknown. */
+  int getLeaderId();
+
+  /** Returns whether this replica leads and has applied an entry of its own term. */
+  boolean isLeader();
+
+  /** Returns whether this leader has recently heard from a majority. */
+  boolean hasQuorum();
+
+  /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
+  ErrorCode getAppendError();
+
+  /** Appends a command on the leader, which syncs and sends it in this iteration. */
+  long appendEntry(byte[] payload);
+
+  /** Appends a command that is synced and sent with the next other entry, or within 250 ms. */
+  long appendEntryLazily(byte[] payload);
+
+  long getLastIndex();
+
+  long getAppliedIndex();
+
+  /**
+   * Reports true once a majority has confirmed, after this call, that this replica still leads, and
+   * everything committed before the call is applied. Reports false if leadership is lost first.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
+
+  /** Makes this replica the appointee of {@code term}. Calling it again has no effect. */
+  void acceptAppointment(long term);
+
+  /** Stops leading, or trying to lead, because another node was appointed for {@code term}. */
+  void observeAppointment(long term);
+
+  /** Hands an elected group's leadership to {@code nodeId}, or to the best follower if -1. */
+  void transferLeadership(int nodeId);
+
+  /**
+   * Sets the nodes that should be the voters. While it leads, the replica adds learners, promotes
+   * them and removes voters one at a time, and replaces a member whose directory id has changed.
+   */
+  void setTargetVoters(int[] nodeIds);
+
+  /** Returns the voters of the latest committed membership. */
+  List<ReplicaId> getVoters();
+
+  /** Returns how many committed entries the leader knows {@code nodeId} to lack, or -1. */
+  long getReplicaLag(int nodeId);
+
+  LogReader getLog();
+
+  /** Reads the state machine's part of the snapshot at the head of a segment. */
+  void readSegmentState(long baseIndex, Consumer<byte @Nullable []> callback);
+}

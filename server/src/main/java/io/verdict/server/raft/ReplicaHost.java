@@ -1,0 +1,27 @@
+package io.verdict.server.raft;
+
+import io.verdict.protocol.log.ReplicaId;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The replicas of one event loop. Partitions have appointed leaders, and the other groups elect
+ * theirs.
+ */
+public interface ReplicaHost {
+  /** Returns the groups found on disk. Each is opened before the loop handles a message. */
+  int[] getStoredGroupIds();
+
+  /**
+   * Opens a group's replica, and creates it if it is not stored.
+   *
+   * @param initialVoters for a new replica, the group's founding membership. A replica that is not
+   *     in it starts empty, and neither votes nor is fenced until it has caught up
+   * @param factory creates the state machine, which must not use the replica in its constructor
+   */
+  <T extends StateMachine> T openReplica(
+      int groupId, List<ReplicaId> initialVoters, Function<Replica, T> factory);
+
+  /** Closes a replica and deletes its log. */
+  void deleteReplica(int groupId);
+}

@@ -1,0 +1,56 @@
+package io.verdict.server.raft;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a group replicates. Its replica calls it on the event loop, and never from within
+ * a call that the state machine made.
+ */
+public interface StateMachine {
+  /** Applies a committed command, in index order, on leaders, followers and during recovery. */
+  void applyEntry(long index, long term, byte[] payload);
+
+  byte[] createSnapshot();
+
+  /** Replaces the state; called first, and on catch-up. An empty array is the initial state. */
+  void restoreSnapshot(long index, byte[] state);
+
+  /** Called once this replica leads and has applied an entry of its own term. */
+  default void onLeadershipGained() {}
+
+  /** Called when it stops leading. Entries that it appended may still commit. */
+  default void onLeadershipLost() {}
+
+  /** Returns the offset of the next record, for logs that consumers read by offset. */
+  default long getNextOffset() {
+    return 0;
+  }
+
+  default long getMaxTimestamp() {
+    return -1;
+  }
+
+  default @Nullable ExternalState getExternalState() {
+    return null;
+  }
+
+  /**
+   * State too large for a snapshot. It may be ahead of the snapshot that it accompanies, so entries
+   * only write to it, idempotently, and applying them never depends on its contents. Callbacks run
+   * later on the event loop.
+   */
+  interface ExternalState {
+    /** Makes durable the effects of all entries applied and chunks written so far. */
+    void flush(Runnable onDurable);
+
+    /** Reads the chunk at {@code cursor}; an empty cursor is the start. */
+    void readChunk(byte[] cursor, int maxBytes, Consumer<Chunk> callback);
+
+    /** Merges another replica's chunk. */
+    void writeChunk(byte[] data, Runnable onWritten);
+  }
+
+  /** A part of the external state; {@code nextCursor} is null for the last. */
+  record Chunk(byte[] data, byte @Nullable [] nextCursor) {}
+}

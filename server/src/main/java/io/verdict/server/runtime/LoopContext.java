@@ -1,0 +1,19 @@
+package io.verdict.server.runtime;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+
+/** What every component on one event loop of a serving node is given. */
+public record LoopContext(
+    NodeIdentity identity,
+    EventLoop loop,
+    int loopIndex,
+    int loopCount,
+    MessageDispatcher dispatcher,
+    ClusterView cluster) {
+  public boolean ownsGroup(int groupId) {
+    return GroupIds.getLoopIndex(groupId, loopCount) == loopIndex;
+  }
+}

@@ -1,0 +1,68 @@
+package io.verdict.server.runtime;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes the messages of all of one event loop's connections, accepted or opened, by type. */
+public final class MessageDispatcher implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageDispatcher.class);
+
+  private final Map<Class<?>, BiConsumer<Connection, Message>> handlers = new IdentityHashMap<>();
+  private final List<Consumer<Connection>> openListeners = new ArrayList<>();
+  private final List<BiConsumer<Connection, CloseReason>> closeListeners = new ArrayList<>();
+
+  /** Registers the only handler of a message record, or of every record of a sealed family. */
+  public <T extends Message> void register(Class<T> type, BiConsumer<Connection, T> handler) {
+    registerRecords(type, (connection, message) -> handler.accept(connection, type.cast(message)));
+  }
+
+  private void registerRecords(Class<?> type, BiConsumer<Connection, Message> handler) {
+    if (type.isSealed()) {
+      for (Class<?> subtype : type.getPermittedSubclasses()) {
+        registerRecords(subtype, handler);
+      }
+    } else {
+      InvariantViolation.check(handlers.put(type, handler) == null, "Two handlers for %s", type);
+    }
+  }
+
+  public void addOpenListener(Consumer<Connection> listener) {
+    openListeners.add(listener);
+  }
+
+  public void addCloseListener(BiConsumer<Connection, CloseReason> listener) {
+    closeListeners.add(listener);
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    openListeners.forEach(listener -> listener.accept(connection));
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    BiConsumer<Connection, Message> handler = handlers.get(message.getClass());
+    boolean fromClient = connection.getPeer().node() == null;
+    if (handler != null && !(fromClient && message instanceof Message.NodeOnly)) {
+      handler.accept(connection, message);
+    } else if (fromClient) {
+      LOG.info("Closing a client connection: unexpected {}", message.getClass().getSimpleName());
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection, CloseReason reason, String detail) {
+    closeListeners.forEach(listener -> listener.accept(connection, reason));
+  }
+}
