@@ -27,7 +27,9 @@ public sealed interface BrokerMessage extends Message {
       implements BrokerMessage {}
 
   /**
-   * Answers {@link Write}. Without an error, the write is fsynced on a majority.
+   * Answers {@link Write}. Without an error, the write is fsynced on a majority. NOT_LEADER,
+   * NO_QUORUM, OVERLOADED, DISK_FULL and OUT_OF_ORDER_WRITE are retriable. A refused write does not
+   * consume its sequence, so later ones are out of order until it is resent or abandoned.
    *
    * @param baseOffset the offset of the first record; -1 for a duplicate whose offset is forgotten
    */
@@ -35,9 +37,13 @@ public sealed interface BrokerMessage extends Message {
   record WriteResponse(int groupId, long writeSequence, ErrorCode error, long baseOffset)
       implements BrokerMessage {}
 
-  /** Keeps alive the open transactions that were written through this connection. */
+  /**
+   * Keeps alive a producer epoch's open transactions on the receiving event loop. The client sends
+   * it at least every 500 ms to the current leader of each partition that holds one. It names the
+   * producer because a new leader has received none of that producer's writes.
+   */
   @Tag(3)
-  record ProducerPing() implements BrokerMessage {}
+  record ProducerPing(long producerId, int epoch) implements BrokerMessage {}
 
   /** Asks a broker for the open transactions on all the partitions that it leads. */
   @Tag(4)
