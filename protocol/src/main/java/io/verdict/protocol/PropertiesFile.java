@@ -1,0 +1,49 @@
+package io.verdict.protocol;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** Reads configuration files in the Java properties format. */
+public final class PropertiesFile {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  private PropertiesFile() {}
+
+  /**
+   * Returns the entries of a UTF-8 file in order, with lower-case keys and stripped values.
+   *
+   * @throws IllegalArgumentException if the file is not UTF-8, or gives one key two values
+   */
+  public static Map<String, String> readEntries(Path file) throws IOException {
+    String text;
+    try {
+      text = Files.readString(file);
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException(file + " is not encoded in UTF-8", exception);
+    }
+    Map<String, String> entries = new LinkedHashMap<>();
+    Properties collector =
+        new Properties() {
+          @Override
+          public synchronized @Nullable Object put(Object key, Object value) {
+            String name = key.toString().toLowerCase(Locale.ROOT);
+            String strippedValue = value.toString().strip();
+            String previousValue = entries.put(name, strippedValue);
+            if (previousValue != null && !previousValue.equals(strippedValue)) {
+              throw new IllegalArgumentException(file + " gives '" + name + "' two values");
+            }
+            return null;
+          }
+        };
+    collector.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
+    return entries;
+  }
+}

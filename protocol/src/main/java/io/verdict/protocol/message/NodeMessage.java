@@ -1,0 +1,60 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.net.Address;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Messages about a node as a whole: its status, founding, and the witnesses of its disk. */
+public sealed interface NodeMessage extends Message {
+  /** Asks the receiving node for its status. */
+  @Tag(1)
+  record GetNodeStatus(long requestId) implements NodeMessage {}
+
+  /**
+   * Answers {@link GetNodeStatus}.
+   *
+   * @param cpuNanos user and system CPU time of the process since it started
+   */
+  @Tag(2)
+  record NodeStatus(long requestId, int nodeId, long incarnationId, long cpuNanos)
+      implements NodeMessage {}
+
+  /** A starting node asks what the receiver knows about the cluster and about the sender. */
+  @Tag(3)
+  record StartupQuery() implements NodeMessage, NodeOnly {}
+
+  /**
+   * Answers {@link StartupQuery}.
+   *
+   * @param founding null until the receiver has founded or joined a cluster
+   * @param evidence the latest position that the receiver saw of the sender's directory
+   */
+  @Tag(4)
+  record StartupAnswer(@Nullable Founding founding, @Nullable Evidence evidence)
+      implements NodeMessage, NodeOnly {}
+
+  /** Reports the sender's synced WAL position, and where it can query the receiver later. */
+  @Tag(5)
+  record PositionReport(Address address, long position) implements NodeMessage, NodeOnly {}
+
+  /** Asks a node to confirm that its disk contains what the sender saw in an earlier run. */
+  @Tag(6)
+  record PositionChallenge(Evidence evidence) implements NodeMessage, NodeOnly {}
+
+  /** Answers {@link PositionChallenge}; a node that cannot confirm stops instead. */
+  @Tag(7)
+  record PositionConfirmation(Evidence evidence) implements NodeMessage, NodeOnly {}
+
+  /**
+   * The facts that are fixed when a cluster is founded.
+   *
+   * @param controllers the initial voters of the metadata log and of every shard
+   */
+  record Founding(UUID clusterId, int shardCount, List<ReplicaId> controllers) {}
+
+  /** A WAL position that one run of a node reported as synced. */
+  record Evidence(long incarnationId, long position) {}
+}
