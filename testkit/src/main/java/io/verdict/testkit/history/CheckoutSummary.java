@@ -1,0 +1,17 @@
+package io.verdict.testkit.history;
+
+import io.verdict.testkit.history.Event.Answer;
+import io.verdict.testkit.history.Event.Arrival;
+import java.util.List;
+
+/**
+ * The events of one checkout, joined across processes.
+ *
+ * @param committed whether an attempt committed, even if no client learned of it
+ * @param completionNanos when it was both known to be committed and delivered to every reader, or
+ *     {@link #NEVER}
+ */
+public record CheckoutSummary(
+    Arrival arrival, boolean committed, long completionNanos, List<Answer> answers) {
+  public static final long NEVER = Long.MAX_VALUE;
+}
