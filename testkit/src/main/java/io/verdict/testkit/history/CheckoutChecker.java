@@ -96,7 +96,11 @@ final class CheckoutChecker {
           checkKeyWinner(attempt, winner, closedAnswer);
         }
         winner = attempt;
-        Answer evidence = isKeyed ? committedAnswer : attempt.committedAnswer;
+        // An answer about the key is evidence for whichever attempt won it.
+        Answer evidence =
+            isKeyed && committedAnswer != null && committedAnswer.result() != Result.COMMITTED
+                ? committedAnswer
+                : attempt.committedAnswer;
         completionNanos = Math.min(completionNanos, checkCommittedAttempt(attempt, evidence));
       }
     }
