@@ -4,7 +4,9 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,9 @@ public sealed interface CoordinatorMessage extends Message {
    *
    * @param requestId random per open, and the same in its retries
    * @param previousProducerId with {@code previousEpoch}, the compare-and-set condition of a
-   *     producer that reopens after it was closed as idle; otherwise -1
+   *     producer that was fenced and reopens; otherwise -1. PRODUCER_FENCED in response means that
+   *     another instance replaced it; success means that its epoch was merely closed
+   * @param delegatingPrincipal the client for which a node opens the producer; ignored from clients
    */
   @Tag(1)
   record OpenProducer(
@@ -27,12 +31,28 @@ public sealed interface CoordinatorMessage extends Message {
       int shard,
       @Nullable String transactionalId,
       long previousProducerId,
-      int previousEpoch)
-      implements CoordinatorMessage {}
+      int previousEpoch,
+      @Nullable String delegatingPrincipal)
+      implements CoordinatorMessage {
+    public OpenProducer(
+        long requestId,
+        int shard,
+        @Nullable String transactionalId,
+        long previousProducerId,
+        int previousEpoch) {
+      this(requestId, shard, transactionalId, previousProducerId, previousEpoch, null);
+    }
+  }
 
-  /** Answers {@link OpenProducer} once every shard has committed the epoch. */
+  /**
+   * Answers {@link OpenProducer} once every shard has committed the epoch. A producer without a
+   * transactional id gets a new producer id each time.
+   *
+   * @param logTimesMillis a recent log time of each shard; empty with an error
+   */
   @Tag(2)
-  record OpenProducerResponse(long requestId, ErrorCode error, long producerId, int epoch)
+  record OpenProducerResponse(
+      long requestId, ErrorCode error, long producerId, int epoch, long[] logTimesMillis)
       implements CoordinatorMessage {}
 
   /** Commits a transaction whose writes are all acknowledged, unless it is already decided. */
@@ -56,10 +76,11 @@ public sealed interface CoordinatorMessage extends Message {
    * An error says nothing about the outcome.
    *
    * @param decision null with an error, or when a status request finds the transaction open
+   * @param logTimeMillis a committed log time of the shard
    */
   @Tag(6)
   record TransactionStatus(
-      TransactionId transactionId, ErrorCode error, @Nullable Decision decision)
+      TransactionId transactionId, ErrorCode error, @Nullable Decision decision, long logTimeMillis)
       implements CoordinatorMessage {}
 
   /** Tells a participant's leader an outcome: after the decision, or in answer to an inquiry. */
@@ -79,10 +100,11 @@ public sealed interface CoordinatorMessage extends Message {
 
   /** A broker asks a producer's home shard about an epoch. */
   @Tag(9)
-  record CheckProducer(long producerId, int epoch) implements CoordinatorMessage, NodeOnly {}
+  record CheckProducer(long requestId, long producerId, int epoch)
+      implements CoordinatorMessage, NodeOnly {}
 
   /**
-   * Answers {@link CheckProducer}.
+   * Answers {@link CheckProducer}, linearizably.
    *
    * @param error NONE if every shard has committed the epoch and it is current; PRODUCER_FENCED,
    *     which is permanent and sent only once no shard can commit under it; UNKNOWN_PRODUCER; or a
@@ -90,6 +112,88 @@ public sealed interface CoordinatorMessage extends Message {
    * @param principal the principal that opened the epoch
    */
   @Tag(10)
-  record ProducerStatus(long producerId, int epoch, ErrorCode error, String principal)
+  record ProducerStatus(
+      long requestId, long producerId, int epoch, ErrorCode error, String principal)
       implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Fetches a shard's log time. At the home shard it also keeps the epoch from being closed as
+   * idle.
+   */
+  @Tag(11)
+  record RefreshProducer(int shard, long producerId, int epoch) implements CoordinatorMessage {}
+
+  /** Answers {@link RefreshProducer} with a committed log time. */
+  @Tag(12)
+  record LogTime(int shard, long logTimeMillis) implements CoordinatorMessage {}
+
+  /**
+   * Asks the home shard to close an epoch now, which aborts its undecided transactions. It has no
+   * response; if it is lost, the epoch is closed as idle.
+   */
+  @Tag(13)
+  record CloseProducer(long producerId, int epoch) implements CoordinatorMessage {}
+
+  /** Reads the state of an idempotency key without deciding it. */
+  @Tag(14)
+  record LookupKey(long requestId, String key) implements CoordinatorMessage {}
+
+  /**
+   * Returns the transaction that committed an idempotency key, or else closes the key.
+   *
+   * @param handleLogTimeMillis the log time of the key handle, or {@link #NO_HANDLE}
+   */
+  @Tag(15)
+  record ResolveKey(long requestId, String key, long handleLogTimeMillis)
+      implements CoordinatorMessage {
+    public static final long NO_HANDLE = -1;
+  }
+
+  /**
+   * Answers {@link LookupKey} and {@link ResolveKey}. An error says nothing about the key.
+   *
+   * @param winner the transaction that committed the key, in state COMMITTED
+   * @param logIndex the index of the entry that committed or closed the key, or 0
+   * @param retentionMillis a commit that is at most this old would have been found
+   */
+  @Tag(16)
+  record KeyStatus(
+      long requestId,
+      ErrorCode error,
+      KeyState state,
+      @Nullable TransactionId winner,
+      long logIndex,
+      long retentionMillis)
+      implements CoordinatorMessage {}
+
+  /**
+   * Carries a home shard's epoch changes to another shard, which applies each once and in order.
+   *
+   * @param firstNumber the number of the first change; a home shard numbers its changes from 1
+   */
+  @Tag(17)
+  record PropagateEpochs(int shard, int homeShard, long firstNumber, List<EpochChange> changes)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** Answers {@link PropagateEpochs}: {@code shard} has committed the changes up to a number. */
+  @Tag(18)
+  record EpochsPropagated(int shard, int homeShard, long lastNumber, long logTimeMillis)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** A home shard asks {@code shard} which of these producers are idle there too. */
+  @Tag(19)
+  record FindIdleProducers(int shard, int homeShard, long requestId, long[] producerIds)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** Answers {@link FindIdleProducers}. */
+  @Tag(20)
+  record IdleProducers(int shard, int homeShard, long requestId, long[] producerIds)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Opens an epoch, which closes the producer's earlier one, or only closes an epoch.
+   *
+   * @param principal the owner of the opened epoch, or null to close the epoch
+   */
+  record EpochChange(long producerId, int epoch, @Nullable String principal) {}
 }
