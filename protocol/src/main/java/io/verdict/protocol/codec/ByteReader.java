@@ -1,0 +1,146 @@
+package io.verdict.protocol.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+
+/** Reads untrusted bytes. Every failure is a {@link MalformedDataException}. */
+final class ByteReader {
+  private static final int MAX_NESTING_DEPTH = 32;
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
+  private final byte[] array;
+  private final int limit;
+  private int position;
+  private int nestingDepth;
+
+  ByteReader(byte[] array, int offset, int length) {
+    this.array = array;
+    this.position = offset;
+    this.limit = offset + length;
+  }
+
+  int getRemainingBytes() {
+    return limit - position;
+  }
+
+  /** Bounds the stack depth that a recursive type can reach. */
+  void enterRecord() {
+    if (++nestingDepth > MAX_NESTING_DEPTH) {
+      throw new MalformedDataException("Records are nested deeper than " + MAX_NESTING_DEPTH);
+    }
+  }
+
+  void exitRecord() {
+    nestingDepth--;
+  }
+
+  boolean readBoolean() {
+    return readIndex(2) == 1;
+  }
+
+  byte readByte() {
+    return array[advancePosition(1)];
+  }
+
+  short readShort() {
+    return (short) checkRange(readLong(), Short.MIN_VALUE, Short.MAX_VALUE);
+  }
+
+  int readInt() {
+    return (int) checkRange(readLong(), Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  long readLong() {
+    long zigzag = readUnsigned();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  double readDouble() {
+    return Double.longBitsToDouble(readFixedLong());
+  }
+
+  UUID readUuid() {
+    return new UUID(readFixedLong(), readFixedLong());
+  }
+
+  String readString() {
+    int length = readLength();
+    int start = advancePosition(length);
+    String value = new String(array, start, length, StandardCharsets.UTF_8);
+    // The decoder replaces invalid sequences, which would make different keys equal.
+    if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+      if (!Arrays.equals(encoded, 0, encoded.length, array, start, position)) {
+        throw new MalformedDataException("String is not valid UTF-8");
+      }
+    }
+    return value;
+  }
+
+  byte[] readBytes() {
+    int start = advancePosition(readLength());
+    return Arrays.copyOfRange(array, start, position);
+  }
+
+  int[] readInts() {
+    int[] values = new int[readLength()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = readInt();
+    }
+    return values;
+  }
+
+  long[] readLongs() {
+    long[] values = new long[readLength()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = readLong();
+    }
+    return values;
+  }
+
+  /** Reads an element count. Every element takes at least one byte, which bounds allocation. */
+  int readLength() {
+    long length = readUnsigned();
+    return (int) checkRange(length, 0, getRemainingBytes());
+  }
+
+  /** Reads an unsigned number below {@code bound}. */
+  int readIndex(int bound) {
+    return (int) checkRange(readUnsigned(), 0, bound - 1);
+  }
+
+  private long readUnsigned() {
+    long value = 0;
+    for (int shift = 0; shift < 63; shift += 7) {
+      byte nextByte = readByte();
+      value |= (nextByte & 0x7FL) << shift;
+      if (nextByte >= 0) {
+        return value;
+      }
+    }
+    return value | checkRange(readByte(), 0, 1) << 63;
+  }
+
+  private long readFixedLong() {
+    return (long) ByteWriter.FIXED_LONG.get(array, advancePosition(Long.BYTES));
+  }
+
+  /** Skips {@code byteCount} bytes and returns the position of the first. */
+  private int advancePosition(int byteCount) {
+    int start = position;
+    if (limit - start < byteCount) {
+      throw new MalformedDataException("Input ends in the middle of a value");
+    }
+    position = start + byteCount;
+    return start;
+  }
+
+  private static long checkRange(long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new MalformedDataException(
+          "Value " + value + " is outside the range from " + minimum + " to " + maximum);
+    }
+    return value;
+  }
+}

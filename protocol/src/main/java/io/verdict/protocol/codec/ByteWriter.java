@@ -1,0 +1,118 @@
+package io.verdict.protocol.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+
+/** A reusable, growing output buffer. {@link ByteReader} reads what it writes. */
+public final class ByteWriter {
+  static final VarHandle FIXED_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final int INITIAL_CAPACITY = 1024;
+  private static final int MAX_RETAINED_CAPACITY = 2 << 20;
+  private static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] array = new byte[INITIAL_CAPACITY];
+  private int size;
+
+  /** Returns the backing array, which is valid until the next write or {@link #clear}. */
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Discards the contents, and the memory that an unusually large value needed. */
+  public void clear() {
+    size = 0;
+    if (array.length > MAX_RETAINED_CAPACITY) {
+      array = new byte[INITIAL_CAPACITY];
+    }
+  }
+
+  void writeBoolean(boolean value) {
+    writeByte(value ? (byte) 1 : 0);
+  }
+
+  void writeByte(byte value) {
+    reserveBytes(1);
+    array[size++] = value;
+  }
+
+  void writeShort(short value) {
+    writeLong(value);
+  }
+
+  void writeInt(int value) {
+    writeLong(value);
+  }
+
+  void writeLong(long value) {
+    writeUnsigned((value << 1) ^ (value >> 63));
+  }
+
+  void writeDouble(double value) {
+    writeFixedLong(Double.doubleToRawLongBits(value));
+  }
+
+  void writeUuid(UUID value) {
+    writeFixedLong(value.getMostSignificantBits());
+    writeFixedLong(value.getLeastSignificantBits());
+  }
+
+  void writeString(String value) {
+    writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  void writeBytes(byte[] value) {
+    writeUnsigned(value.length);
+    reserveBytes(value.length);
+    System.arraycopy(value, 0, array, size, value.length);
+    size += value.length;
+  }
+
+  void writeInts(int[] values) {
+    writeUnsigned(values.length);
+    for (int value : values) {
+      writeInt(value);
+    }
+  }
+
+  void writeLongs(long[] values) {
+    writeUnsigned(values.length);
+    for (long value : values) {
+      writeLong(value);
+    }
+  }
+
+  void writeUnsigned(long value) {
+    reserveBytes(MAX_VARINT_BYTES);
+    byte[] target = array;
+    int position = size;
+    long remainingBits = value;
+    while ((remainingBits & ~0x7FL) != 0) {
+      target[position++] = (byte) (remainingBits | 0x80);
+      remainingBits >>>= 7;
+    }
+    target[position++] = (byte) remainingBits;
+    size = position;
+  }
+
+  private void writeFixedLong(long value) {
+    reserveBytes(Long.BYTES);
+    FIXED_LONG.set(array, size, value);
+    size += Long.BYTES;
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (array.length - size < byteCount) {
+      array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
+    }
+  }
+}

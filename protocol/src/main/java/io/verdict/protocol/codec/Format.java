@@ -1,0 +1,14 @@
+package io.verdict.protocol.codec;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of one type. Every value takes at least one byte. */
+interface Format {
+  void write(ByteWriter writer, Object value);
+
+  @Nullable Object read(ByteReader reader);
+
+  /** Returns the type's name, and adds each named type that it reaches to {@code definitions}. */
+  String describeType(Map<String, String> definitions);
+}

@@ -1,0 +1,14 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.codec.Codec;
+import java.util.Map;
+
+/** The wire format of {@link Message}: the family's number, the record's tag, then the record. */
+public final class MessageCodec {
+  public static final Codec<Message> INSTANCE =
+      Codec.ofFamilies(
+          Message.class,
+          Map.of(1, NodeMessage.class, 3, CoordinatorMessage.class, 4, BrokerMessage.class));
+
+  private MessageCodec() {}
+}
