@@ -1,0 +1,50 @@
+package io.verdict.protocol.net;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.message.Message;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The limits and checks that the real and the simulated transport share. */
+public final class TransportRules {
+  /** A connection that has not completed its handshake within this time is closed. */
+  public static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Above this many unsent bytes, {@link Connection#isWritable} is false. */
+  public static final int HIGH_WATERMARK_BYTES = 2 << 20;
+
+  /** Above this many unsent bytes, the connection is closed. */
+  public static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  private TransportRules() {}
+
+  /** Returns why {@code remote} must not connect to {@code local}, or null if it may. */
+  public static @Nullable String findIdentityConflict(
+      @Nullable NodeIdentity local, @Nullable NodeIdentity remote) {
+    if (local == null
+        || remote == null
+        || local.clusterId().equals(NodeIdentity.UNKNOWN_CLUSTER_ID)
+        || remote.clusterId().equals(NodeIdentity.UNKNOWN_CLUSTER_ID)
+        || local.clusterId().equals(remote.clusterId())) {
+      return null;
+    }
+    return "Node %d belongs to cluster %s, but node %d belongs to cluster %s"
+        .formatted(local.nodeId(), local.clusterId(), remote.nodeId(), remote.clusterId());
+  }
+
+  public static boolean isPermitted(Peer sender, Message message) {
+    return sender.node() != null || !(message instanceof Message.NodeOnly);
+  }
+
+  public static int getLoopIndex(int groupId, int loopCount) {
+    return Math.floorMod(groupId, loopCount);
+  }
+
+  public static void checkMessageSize(Message message, int byteCount) {
+    if (byteCount > Network.MAX_MESSAGE_BYTES) {
+      throw new InvariantViolation(
+          "%s has %d bytes, above the limit of %d"
+              .formatted(message.getClass().getName(), byteCount, Network.MAX_MESSAGE_BYTES));
+    }
+  }
+}

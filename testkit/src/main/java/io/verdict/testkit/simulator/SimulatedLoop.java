@@ -1,0 +1,165 @@
+package io.verdict.testkit.simulator;
+
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+
+/** An event loop whose iterations take no time and start after a short random delay. */
+final class SimulatedLoop implements EventLoop {
+  private static final long MIN_WAKEUP_NANOS = 1_000;
+  private static final long MAX_WAKEUP_NANOS = 100_000;
+
+  final SimulatedProcess process;
+  final int loopIndex;
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final Queue<Runnable> networkEvents = new ArrayDeque<>();
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private boolean iterationScheduled;
+
+  SimulatedLoop(Simulator simulator, SimulatedProcess process, int loopIndex) {
+    this.simulator = simulator;
+    this.process = process;
+    this.loopIndex = loopIndex;
+    this.random = simulator.splitRandom();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return process.getMonotonicNanos();
+  }
+
+  @Override
+  public long getActiveNanos() {
+    return process.getActiveNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return process.getWallClockMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    addTask(tasks, task);
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    addTask(beforeFlushTasks, task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return new SimulatedTimer(delayNanos, task, false).start();
+  }
+
+  @Override
+  public Timer scheduleRepeating(long delayNanos, Runnable task) {
+    return new SimulatedTimer(delayNanos, task, true).start();
+  }
+
+  @Override
+  public Connection connect(Address address, int groupId, ConnectionHandler handler) {
+    return SimulatedConnection.connect(simulator, this, address, groupId, handler);
+  }
+
+  void addNetworkEvent(Runnable event) {
+    addTask(networkEvents, event);
+  }
+
+  void addFlushTask(Runnable task) {
+    addTask(flushTasks, task);
+  }
+
+  private void addTask(Queue<Runnable> queue, Runnable task) {
+    if (process.isAlive()) {
+      queue.add(task);
+      scheduleIteration();
+    }
+  }
+
+  private void scheduleIteration() {
+    if (!iterationScheduled) {
+      iterationScheduled = true;
+      process.scheduleTask(
+          simulator.drawNanos(MIN_WAKEUP_NANOS, MAX_WAKEUP_NANOS), this::runIteration);
+    }
+  }
+
+  private void runIteration() {
+    runTasks(networkEvents, networkEvents.size());
+    runTasks(tasks, tasks.size());
+    runTasks(beforeFlushTasks, Integer.MAX_VALUE);
+    runTasks(flushTasks, Integer.MAX_VALUE);
+    iterationScheduled = false;
+    if (!networkEvents.isEmpty() || !tasks.isEmpty()) {
+      scheduleIteration();
+    }
+  }
+
+  private void runTasks(Queue<Runnable> queue, int maxTaskCount) {
+    for (int count = 0; count < maxTaskCount && !queue.isEmpty() && process.isAlive(); count++) {
+      queue.remove().run();
+    }
+  }
+
+  private final class SimulatedTimer implements Timer {
+    private final long delayNanos;
+    private final Runnable task;
+    private final boolean repeating;
+    private long startNanos;
+    private boolean cancelled;
+
+    SimulatedTimer(long delayNanos, Runnable task, boolean repeating) {
+      this.delayNanos = Math.max(delayNanos, 0);
+      this.task = task;
+      this.repeating = repeating;
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+
+    SimulatedTimer start() {
+      startNanos = getMonotonicNanos();
+      simulator.schedule(process.convertToTrueNanos(delayNanos), this::checkDeadline);
+      return this;
+    }
+
+    private void checkDeadline() {
+      if (cancelled) {
+        return;
+      }
+      // The clock rate may have changed since the event was scheduled.
+      long remainingNanos = delayNanos - (getMonotonicNanos() - startNanos);
+      if (remainingNanos > 0) {
+        simulator.schedule(process.convertToTrueNanos(remainingNanos), this::checkDeadline);
+      } else {
+        execute(this::runTask);
+      }
+    }
+
+    private void runTask() {
+      if (!cancelled) {
+        task.run();
+        if (repeating) {
+          start();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package io.verdict.testkit.simulator;
+
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.ConnectionHandler;
+import java.io.Closeable;
+import java.net.BindException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between hosts, and their faults. As with TCP, a blocked link closes nothing: it holds
+ * the messages back, and delivers them in order once it is unblocked.
+ */
+public final class SimulatedNetwork {
+  /** Sees each message when it is sent. */
+  @FunctionalInterface
+  public interface Interceptor {
+    /** Returns extra nanoseconds of delay, which also hold back the connection's later messages. */
+    long interceptMessage(String sourceHost, String targetHost, Message message);
+  }
+
+  record Listener(SimulatedProcess process, IntFunction<ConnectionHandler> handlerForLoop) {}
+
+  private record Link(String sourceHost, String targetHost) {}
+
+  private record DelayRange(long minimumNanos, long maximumNanos) {}
+
+  private final Simulator simulator;
+  private final Map<Address, Listener> listeners = new HashMap<>();
+  private final Map<Address, String> hostsByAddress = new HashMap<>();
+  private final Map<Link, DelayRange> linkDelays = new HashMap<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<String> isolatedHosts = new HashSet<>();
+  private final Set<String> unpoweredHosts = new HashSet<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private DelayRange defaultDelay = new DelayRange(50_000, 500_000);
+  private Interceptor interceptor = (sourceHost, targetHost, message) -> 0;
+  private int createdConnectionCount;
+
+  SimulatedNetwork(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /** Sets the one-way delay of every link that has none of its own. */
+  public void setDelay(Duration minimum, Duration maximum) {
+    defaultDelay = new DelayRange(minimum.toNanos(), maximum.toNanos());
+  }
+
+  public void setLinkDelay(
+      String sourceHost, String targetHost, Duration minimum, Duration maximum) {
+    linkDelays.put(
+        new Link(sourceHost, targetHost), new DelayRange(minimum.toNanos(), maximum.toNanos()));
+  }
+
+  public void setInterceptor(Interceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  /** Blocks one direction. */
+  public void blockLink(String sourceHost, String targetHost) {
+    blockedLinks.add(new Link(sourceHost, targetHost));
+  }
+
+  public void unblockLink(String sourceHost, String targetHost) {
+    blockedLinks.remove(new Link(sourceHost, targetHost));
+  }
+
+  /** Blocks both directions between the two groups. Other hosts still reach both. */
+  public void partitionHosts(Collection<String> firstHosts, Collection<String> secondHosts) {
+    for (String firstHost : firstHosts) {
+      for (String secondHost : secondHosts) {
+        blockLink(firstHost, secondHost);
+        blockLink(secondHost, firstHost);
+      }
+    }
+  }
+
+  /** Blocks all links between {@code host} and other hosts. */
+  public void isolateHost(String host) {
+    isolatedHosts.add(host);
+  }
+
+  /** Ends every block, partition and isolation, and removes the per-link delays. */
+  public void healLinks() {
+    blockedLinks.clear();
+    isolatedHosts.clear();
+    linkDelays.clear();
+  }
+
+  /** Resets the connections of {@code host}; a suffix of the messages in flight is lost. */
+  public void resetConnections(String host) {
+    resetMatchingConnections(connection -> connection.getLocalHost().equals(host));
+  }
+
+  /** Resets the ends that {@code host} has of its connections with {@code remoteHost}. */
+  public void resetConnections(String host, String remoteHost) {
+    resetMatchingConnections(
+        connection ->
+            connection.getLocalHost().equals(host)
+                && connection.getRemoteHost().equals(remoteHost));
+  }
+
+  public void resetRandomConnection() {
+    if (!connections.isEmpty()) {
+      List.copyOf(connections).get(simulator.getRandom().nextInt(connections.size())).reset();
+    }
+  }
+
+  Closeable addListener(
+      Address address, SimulatedProcess process, IntFunction<ConnectionHandler> handlerForLoop)
+      throws BindException {
+    Listener listener = new Listener(process, handlerForLoop);
+    if (listeners.putIfAbsent(address, listener) != null) {
+      throw new BindException("Address " + address + " is already in use");
+    }
+    hostsByAddress.put(address, process.getHost());
+    return () -> listeners.remove(address, listener);
+  }
+
+  @Nullable Listener findListener(Address address) {
+    return listeners.get(address);
+  }
+
+  String getHost(Address address) {
+    return hostsByAddress.getOrDefault(address, address.host());
+  }
+
+  void disconnectProcess(SimulatedProcess process) {
+    listeners.values().removeIf(listener -> listener.process == process);
+    resetMatchingConnections(connection -> connection.getProcess() == process);
+  }
+
+  void setPowered(String host, boolean powered) {
+    if (powered) {
+      unpoweredHosts.remove(host);
+    } else {
+      unpoweredHosts.add(host);
+    }
+  }
+
+  boolean isBlocked(String sourceHost, String targetHost) {
+    if (unpoweredHosts.contains(sourceHost) || unpoweredHosts.contains(targetHost)) {
+      return true;
+    }
+    return !sourceHost.equals(targetHost)
+        && (isolatedHosts.contains(sourceHost)
+            || isolatedHosts.contains(targetHost)
+            || blockedLinks.contains(new Link(sourceHost, targetHost)));
+  }
+
+  long drawDelayNanos(String sourceHost, String targetHost) {
+    DelayRange range = linkDelays.getOrDefault(new Link(sourceHost, targetHost), defaultDelay);
+    return simulator.drawNanos(range.minimumNanos, range.maximumNanos);
+  }
+
+  Interceptor getInterceptor() {
+    return interceptor;
+  }
+
+  int allocateConnectionId() {
+    return createdConnectionCount++;
+  }
+
+  void addConnection(SimulatedConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(SimulatedConnection connection) {
+    connections.remove(connection);
+  }
+
+  private void resetMatchingConnections(Predicate<SimulatedConnection> filter) {
+    connections.stream().filter(filter).toList().forEach(SimulatedConnection::reset);
+  }
+}

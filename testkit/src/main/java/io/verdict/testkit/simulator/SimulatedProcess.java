@@ -1,0 +1,214 @@
+package io.verdict.testkit.simulator;
+
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Network;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.runtime.Worker;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node or client: its event loops, workers and clocks. It cannot be restarted. */
+public final class SimulatedProcess implements Network, Worker.Factory {
+  private static final long START_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
+  private static final long MAX_INITIAL_MONOTONIC_NANOS = Duration.ofDays(30).toNanos();
+
+  private final Simulator simulator;
+  private final String host;
+  private final List<SimulatedLoop> loops = new ArrayList<>();
+  private final List<Runnable> actionsAfterResume = new ArrayList<>();
+  private @Nullable NodeIdentity identity;
+  private @Nullable SimulatedDisk disk;
+  private @Nullable Consumer<Throwable> fatalErrorHandler;
+  private boolean alive = true;
+  private boolean paused;
+
+  // The monotonic clock read anchorMonotonicNanos at the true time anchorTrueNanos.
+  private long anchorTrueNanos;
+  private long anchorMonotonicNanos;
+  private double clockRate = 1;
+  private long wallClockOffsetNanos;
+  private long pauseStartNanos;
+  private long totalPausedNanos;
+
+  SimulatedProcess(Simulator simulator, String host, int loopCount) {
+    this.simulator = simulator;
+    this.host = host;
+    anchorTrueNanos = simulator.getNowNanos();
+    anchorMonotonicNanos = simulator.drawNanos(0, MAX_INITIAL_MONOTONIC_NANOS);
+    wallClockOffsetNanos = anchorTrueNanos - anchorMonotonicNanos;
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      loops.add(new SimulatedLoop(simulator, this, loopIndex));
+    }
+  }
+
+  @Override
+  public List<EventLoop> getLoops() {
+    return Collections.unmodifiableList(loops);
+  }
+
+  @Override
+  public void setLocalIdentity(@Nullable NodeIdentity identity) {
+    this.identity = identity;
+  }
+
+  @Override
+  public Closeable listen(Address address, IntFunction<ConnectionHandler> handlerForLoop)
+      throws IOException {
+    return simulator.getNetwork().addListener(address, this, handlerForLoop);
+  }
+
+  @Override
+  public Worker createWorker(String name) {
+    return new SimulatedWorker(simulator, this);
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Makes the stalls of {@code disk} delay this process's workers, and its crashes kill it. */
+  public void attachDisk(SimulatedDisk disk) {
+    this.disk = disk;
+    disk.setOwner(this);
+  }
+
+  /**
+   * Makes an exception that escapes a task kill this process and go to {@code handler}. By default
+   * it fails the simulation.
+   */
+  public void setFatalErrorHandler(Consumer<Throwable> handler) {
+    fatalErrorHandler = handler;
+  }
+
+  /** Acts like SIGKILL: connections are reset, and unsynced writes stay in the page cache. */
+  public void kill() {
+    if (alive) {
+      alive = false;
+      simulator.getNetwork().disconnectProcess(this);
+    }
+  }
+
+  /** Crashes the attached disk, and silences the host until it starts another process. */
+  public void losePower() {
+    simulator.getNetwork().setPowered(host, false);
+    kill();
+    if (disk != null) {
+      disk.discardUnsyncedChanges();
+    }
+  }
+
+  /** Acts like SIGSTOP. */
+  public void pause() {
+    if (!paused) {
+      paused = true;
+      pauseStartNanos = getMonotonicNanos();
+    }
+  }
+
+  public void resume() {
+    if (paused) {
+      paused = false;
+      totalPausedNanos += getMonotonicNanos() - pauseStartNanos;
+      actionsAfterResume.forEach(
+          action -> simulator.schedule(simulator.drawNanos(0, 100_000), action));
+      actionsAfterResume.clear();
+    }
+  }
+
+  public void pauseFor(Duration duration) {
+    pause();
+    simulator.schedule(duration, this::resume);
+  }
+
+  /** Moves the wall clock by {@code step}, which may be negative. */
+  public void stepWallClock(Duration step) {
+    wallClockOffsetNanos += step.toNanos();
+  }
+
+  /** Makes both clocks drift: they advance {@code rate} seconds per true second. */
+  public void setClockRate(double rate) {
+    anchorMonotonicNanos = getMonotonicNanos();
+    anchorTrueNanos = simulator.getNowNanos();
+    clockRate = rate;
+  }
+
+  long getMonotonicNanos() {
+    return anchorMonotonicNanos + (long) ((simulator.getNowNanos() - anchorTrueNanos) * clockRate);
+  }
+
+  long getActiveNanos() {
+    return (paused ? pauseStartNanos : getMonotonicNanos()) - totalPausedNanos;
+  }
+
+  long getWallClockMillis() {
+    return START_WALL_CLOCK_MILLIS + (getMonotonicNanos() + wallClockOffsetNanos) / 1_000_000;
+  }
+
+  long convertToTrueNanos(long durationNanos) {
+    return (long) Math.ceil(durationNanos / clockRate);
+  }
+
+  long getRemainingStallNanos() {
+    return disk == null ? 0 : disk.getRemainingStallNanos();
+  }
+
+  @Nullable NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  SimulatedLoop getLoop(int loopIndex) {
+    return loops.get(loopIndex);
+  }
+
+  /** Runs {@code task} as this process's code after a delay and any pause, unless it has died. */
+  void scheduleTask(long delayNanos, Worker.Task task) {
+    simulator.schedule(delayNanos, () -> runTask(task));
+  }
+
+  private void runTask(Worker.Task task) {
+    if (!alive) {
+      return;
+    }
+    if (paused) {
+      actionsAfterResume.add(() -> runTask(task));
+      return;
+    }
+    simulator.currentProcess = this;
+    try {
+      task.run();
+    } catch (SimulatedCrash crash) {
+      kill();
+    } catch (IOException | RuntimeException failure) {
+      simulator.currentProcess = null;
+      kill();
+      if (fatalErrorHandler == null) {
+        throw new IllegalStateException("Process on " + host + " halted: " + failure, failure);
+      }
+      fatalErrorHandler.accept(failure);
+    } finally {
+      simulator.currentProcess = null;
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.verdict.testkit.simulator;
+
+import io.verdict.server.runtime.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Runs each task at the instant when it would have finished, which is after any disk stall. */
+final class SimulatedWorker implements Worker {
+  private static final long MIN_TASK_NANOS = 50_000;
+  private static final long MAX_TASK_NANOS = 1_000_000;
+
+  private final Simulator simulator;
+  private final SimulatedProcess process;
+
+  /** Includes the running task, so the worker is scheduled exactly while this is not empty. */
+  private final Queue<Task> tasks = new ArrayDeque<>();
+
+  SimulatedWorker(Simulator simulator, SimulatedProcess process) {
+    this.simulator = simulator;
+    this.process = process;
+  }
+
+  @Override
+  public void submit(Task task) {
+    tasks.add(task);
+    if (tasks.size() == 1) {
+      scheduleNextTask();
+    }
+  }
+
+  private void scheduleNextTask() {
+    process.scheduleTask(
+        process.getRemainingStallNanos() + simulator.drawNanos(MIN_TASK_NANOS, MAX_TASK_NANOS),
+        this::runNextTask);
+  }
+
+  private void runNextTask() throws IOException {
+    if (process.getRemainingStallNanos() == 0) {
+      tasks.element().run();
+      tasks.remove();
+    }
+    if (!tasks.isEmpty()) {
+      scheduleNextTask();
+    }
+  }
+}
