@@ -1,5 +1,9 @@
 package io.verdict.protocol.cluster;
 
+import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import java.util.function.Consumer;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -28,7 +32,7 @@ public interface ClusterView {
 
   /**
    * Returns the connection to the loop that owns {@code groupId} on {@code nodeId}, and opens it if
-   * needed. Returns null while the address is unknown or a reconnect is being delayed.
+   * needed. Returns null while the address is unknown or a reconnect is being delayed, and for a client until the handshake has shown the expected cluster and node.
    */
   @Nullable Connection getConnection(int nodeId, int groupId);
 
@@ -40,6 +44,14 @@ public interface ClusterView {
     }
     return connection != null;
   }
+
+  /**
+   * Sends {@code operation} to the metadata leader, and retries until it is answered. It is
+   * performed at most once. When {@code callback} reports success, {@link #getMetadata} shows the
+   * effect, unless the timeout passed first. After TIMED_OUT the operation may still take effect.
+   */
+  void sendAdminRequest(
+      AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback);
 
   void addListener(Listener listener);
 
@@ -59,5 +71,11 @@ public interface ClusterView {
      *     settings changed
      */
     default void onMetadataChange(int[] changedGroupIds) {}
+
+    /** Called when a pooled connection to {@code nodeId} has completed its handshake. */
+    default void onConnectionOpen(int nodeId) {}
+
+    /** Called when a pooled connection to {@code nodeId}, or an attempt to open one, has failed. */
+    default void onConnectionClose(int nodeId, CloseReason reason) {}
   }
 }

@@ -21,6 +21,11 @@ public interface ClusterMetadata {
 
   @Nullable PartitionMetadata getPartition(int groupId);
 
+  Collection<PartitionMetadata> getPartitions();
+
+  /** Returns whether a requested rebalance is still moving replicas. */
+  boolean isRebalancing();
+
   /** Returns the next partition group id. A lower id without a partition was deleted. */
   int getNextGroupId();
 }

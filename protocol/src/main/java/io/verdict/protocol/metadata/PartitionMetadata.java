@@ -9,7 +9,7 @@ import java.util.UUID;
  *
  * @param replicaNodeIds the brokers that host a replica
  * @param targetNodeIds the voters that the leader must reach by membership changes; a subset of
- *     {@code replicaNodeIds}, and equal to it except during a reassignment
+ *     {@code replicaNodeIds}, and equal to it except during a reassignment. The first is the preferred leader
  * @param initialVoters the membership before the first entry. It is emptied before any replica is
  *     removed, so that a replica created again is never mistaken for a founding one
  * @param leaderId the appointed leader, or {@code NodeIdentity.NO_NODE}
@@ -25,4 +25,9 @@ public record PartitionMetadata(
     List<ReplicaId> initialVoters,
     int leaderId,
     long leaderIncarnationId,
-    int leaderEpoch) {}
+    int leaderEpoch) {
+  /** Returns whether replicas that are not among the targets still have to be removed. */
+  public boolean isReassigning() {
+    return replicaNodeIds.length != targetNodeIds.length;
+  }
+}

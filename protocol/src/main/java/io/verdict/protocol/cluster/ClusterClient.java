@@ -1,0 +1,312 @@
+package io.verdict.protocol.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.ControllerMessage.Announcement;
+import io.verdict.protocol.message.ControllerMessage.Leadership;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the cluster's leaders and metadata, and pools the connections to its nodes. It is
+ * created, used and closed on its event loop.
+ */
+public final class ClusterClient implements ClusterView, AutoCloseable {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+  private static final long QUORUM_EVIDENCE_NANOS = MILLISECONDS.toNanos(2_000);
+
+  /** The controllers may have moved if all are silent for this long. */
+  private static final long BOOTSTRAP_AGAIN_NANOS = MILLISECONDS.toNanos(3_000);
+
+  /** The kind of the local process. */
+  public enum Role {
+    CLIENT,
+    NODE
+  }
+
+  /** The leader of the metadata log or of a shard, by the highest term announced. */
+  private static final class ElectedLeader {
+    int nodeId = NodeIdentity.NO_NODE;
+    long term = -1;
+    long quorumExpiryNanos;
+  }
+
+  private final EventLoop loop;
+  private final MetadataImage metadata = new MetadataImage();
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final ConnectionPool pool;
+  private final Bootstrapper bootstrapper;
+  private final ControllerSubscriptions subscriptions;
+  private final PendingAdminRequests adminRequests;
+  private final EventLoop.Timer timer;
+  private ElectedLeader[] electedLeaders = {};
+  private @Nullable ClusterDescription description;
+  private @Nullable String lastConnectionError;
+  private long lastContactNanos;
+
+  /**
+   * Starts to discover the cluster from any of {@code bootstrapAddresses}.
+   *
+   * @param handler receives the events of pooled connections, and all messages that are not this
+   *     class's own
+   */
+  public ClusterClient(
+      EventLoop loop, List<Address> bootstrapAddresses, ConnectionHandler handler, Role role) {
+    this.loop = loop;
+    pool = new ConnectionPool(loop, handler, new PoolOwner(), role == Role.NODE);
+    subscriptions = new ControllerSubscriptions(loop, pool, metadata);
+    adminRequests = new PendingAdminRequests(loop, this);
+    bootstrapper =
+        new Bootstrapper(
+            loop, bootstrapAddresses, this::setDescription, error -> lastConnectionError = error);
+    listeners.add(adminRequests);
+    timer = loop.scheduleRepeating(TICK_NANOS, this::runPeriodicChecks);
+    bootstrapper.requestDescription();
+  }
+
+  /** Starts to follow a cluster whose description is known. */
+  public ClusterClient(
+      EventLoop loop, ClusterDescription description, ConnectionHandler handler, Role role) {
+    this(loop, List.of(), handler, role);
+    setDescription(description);
+  }
+
+  @Override
+  public @Nullable ClusterDescription getDescription() {
+    return description;
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  @Override
+  public int getLeaderId(int groupId) {
+    if (groupId >= 0 && groupId < electedLeaders.length) {
+      return electedLeaders[groupId].nodeId;
+    }
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    return partition == null ? NodeIdentity.NO_NODE : partition.leaderId();
+  }
+
+  @Override
+  public boolean hasQuorum(int groupId) {
+    if (groupId >= 0 && groupId < electedLeaders.length) {
+      return loop.getActiveNanos() < electedLeaders[groupId].quorumExpiryNanos;
+    }
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    if (partition == null) {
+      return false;
+    }
+    int aliveCount = 0;
+    for (int nodeId : partition.replicaNodeIds()) {
+      aliveCount += isBrokerAlive(nodeId) ? 1 : 0;
+    }
+    // During a reassignment the voters are unknown here, so this errs towards a quorum.
+    return 2 * aliveCount > partition.targetNodeIds().length
+        || (aliveCount > 0 && partition.isReassigning());
+  }
+
+  @Override
+  public @Nullable Connection getConnection(int nodeId, int groupId) {
+    return pool.getConnection(nodeId, groupId);
+  }
+
+  @Override
+  public void sendAdminRequest(
+      AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback) {
+    adminRequests.addRequest(operation, validateOnly, timeoutNanos, callback);
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns the address and cause of the latest connection failure, for error messages. */
+  public @Nullable String getLastConnectionError() {
+    return lastConnectionError;
+  }
+
+  /** Closes all connections, without calling the handler, and fails the pending admin requests. */
+  @Override
+  public void close() {
+    timer.cancel();
+    listeners.clear();
+    bootstrapper.cancelAttempts();
+    pool.close();
+    adminRequests.close();
+  }
+
+  private void runPeriodicChecks() {
+    long nowNanos = loop.getActiveNanos();
+    if (description == null || nowNanos - lastContactNanos > BOOTSTRAP_AGAIN_NANOS) {
+      lastContactNanos = nowNanos;
+      bootstrapper.requestDescription();
+    }
+    pool.checkConnections();
+    subscriptions.subscribeToAll();
+    subscriptions.checkSource();
+    adminRequests.checkTimeouts();
+  }
+
+  private void setDescription(ClusterDescription received) {
+    lastContactNanos = loop.getActiveNanos();
+    if (description == null) {
+      electedLeaders = new ElectedLeader[GroupIds.getShardGroupId(received.shardCount())];
+      Arrays.setAll(electedLeaders, unused -> new ElectedLeader());
+    } else if (!received.clusterId().equals(description.clusterId())) {
+      lastConnectionError =
+          "a bootstrap server belongs to cluster %s, not to %s"
+              .formatted(received.clusterId(), description.clusterId());
+      return;
+    }
+    if (!received.equals(description)) {
+      description = received;
+      subscriptions.setControllers(received.controllers());
+      listeners.forEach(listener -> listener.onMetadataChange(new int[0]));
+    }
+  }
+
+  private void onAnnouncement(int nodeId, Announcement announcement) {
+    lastContactNanos = loop.getActiveNanos();
+    subscriptions.onAnnouncement(nodeId, announcement.metadataVersion());
+    for (Leadership leadership : announcement.leaderships()) {
+      ElectedLeader leader = electedLeaders[leadership.groupId()];
+      if (leadership.term() >= leader.term) {
+        leader.quorumExpiryNanos = lastContactNanos + QUORUM_EVIDENCE_NANOS;
+      }
+      if (leadership.term() > leader.term) {
+        leader.term = leadership.term();
+        leader.nodeId = nodeId;
+        notifyRouteChange(leadership.groupId());
+      }
+    }
+  }
+
+  private void onMetadataUpdate(MetadataUpdate message) {
+    boolean isSnapshot = message.baseVersion() == 0;
+    // After a change of source, both controllers may send the same versions.
+    if (message.version() <= metadata.getVersion()
+        || (!isSnapshot && message.baseVersion() != metadata.getVersion())) {
+      return;
+    }
+    MetadataDelta delta = MetadataDelta.CODEC.decode(message.delta());
+    MetadataImage.Update update =
+        isSnapshot
+            ? metadata.applySnapshot(message.version(), delta)
+            : metadata.applyDelta(message.version(), delta);
+    for (MetadataDelta.Change change : delta.changes()) {
+      if (change instanceof MetadataDelta.SetBroker set && set.broker().alive()) {
+        pool.resetBackoff(set.broker().nodeId());
+      }
+    }
+    listeners.forEach(listener -> listener.onMetadataChange(update.changedGroupIds()));
+    for (int groupId : update.reroutedGroupIds()) {
+      notifyRouteChange(groupId);
+    }
+  }
+
+  private void notifyRouteChange(int groupId) {
+    for (Listener listener : listeners) {
+      listener.onRouteChange(groupId);
+    }
+  }
+
+  private boolean isBrokerAlive(int nodeId) {
+    BrokerMetadata broker = metadata.getBroker(nodeId);
+    return broker != null && broker.alive();
+  }
+
+  private @Nullable Address getControllerAddress(int nodeId) {
+    if (description != null) {
+      for (ClusterDescription.Controller controller : description.controllers()) {
+        if (controller.nodeId() == nodeId) {
+          return controller.address();
+        }
+      }
+    }
+    return null;
+  }
+
+  private final class PoolOwner implements ConnectionPool.Owner {
+    @Override
+    public @Nullable Address getAddress(int nodeId) {
+      Address address = getControllerAddress(nodeId);
+      BrokerMetadata broker = metadata.getBroker(nodeId);
+      return address != null || broker == null ? address : broker.address();
+    }
+
+    @Override
+    public boolean isInCluster(NodeIdentity identity) {
+      return description != null && description.clusterId().equals(identity.clusterId());
+    }
+
+    @Override
+    public boolean shouldReconnect(int nodeId) {
+      return isBrokerAlive(nodeId) || getControllerAddress(nodeId) != null;
+    }
+
+    @Override
+    public void onOpen(int nodeId, Connection connection, @Nullable IntPredicate interruptedGroupIds) {
+      subscriptions.subscribeToAll();
+      listeners.forEach(listener -> listener.onConnectionOpen(nodeId));
+      if (interruptedGroupIds == null) {
+        return;
+      }
+      for (int groupId = 0; groupId < electedLeaders.length; groupId++) {
+        if (electedLeaders[groupId].nodeId == nodeId && interruptedGroupIds.test(groupId)) {
+          notifyRouteChange(groupId);
+        }
+      }
+      for (PartitionMetadata partition : metadata.getPartitions()) {
+        if (partition.leaderId() == nodeId && interruptedGroupIds.test(partition.groupId())) {
+          notifyRouteChange(partition.groupId());
+        }
+      }
+    }
+
+    @Override
+    public boolean onMessage(int nodeId, Message message) {
+      if (message instanceof Announcement announcement) {
+        onAnnouncement(nodeId, announcement);
+      } else if (message instanceof MetadataUpdate update) {
+        onMetadataUpdate(update);
+      } else if (message instanceof AdminResponse response) {
+        adminRequests.onResponse(response);
+      } else {
+        return false;
+      }
+      return true;
+    }
+
+    @Override
+    public void onClose(int nodeId, Connection connection, CloseReason reason, String error) {
+      lastConnectionError = error;
+      subscriptions.onClose(nodeId, connection);
+      listeners.forEach(listener -> listener.onConnectionClose(nodeId, reason));
+    }
+  }
+}

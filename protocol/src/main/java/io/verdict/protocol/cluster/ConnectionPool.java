@@ -1,0 +1,282 @@
+package io.verdict.protocol.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.ControllerMessage.Pong;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** At most one connection to each event loop of each node, reopened with backoff. */
+final class ConnectionPool {
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
+  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(1_500);
+  private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
+  private static final long NOT_WAITING = -1;
+
+  /** What the pool needs from, and reports to, the cluster client. */
+  interface Owner {
+    @Nullable Address getAddress(int nodeId);
+
+    boolean isInCluster(NodeIdentity identity);
+
+    /** Returns whether a failed connection is reopened before anybody asks for it. */
+    boolean shouldReconnect(int nodeId);
+
+    /** Reports an open connection, and the groups whose messages may have been lost or unsent. */
+    void onOpen(int nodeId, Connection connection, @Nullable IntPredicate interruptedGroupIds);
+
+    /** Returns false to pass the message on to the application's handler. */
+    boolean onMessage(int nodeId, Message message);
+
+    void onClose(int nodeId, Connection connection, CloseReason reason, String error);
+  }
+
+  private final EventLoop loop;
+  private final ConnectionHandler handler;
+  private final Owner owner;
+  private final boolean isNode;
+
+  /** By node id, the slots by remote loop index. Before the first handshake there is one slot. */
+  private final Int2ObjectHashMap<Slot[]> slotsByNodeId = new Int2ObjectHashMap<>();
+
+  private boolean closed;
+
+  ConnectionPool(EventLoop loop, ConnectionHandler handler, Owner owner, boolean isNode) {
+    this.loop = loop;
+    this.handler = handler;
+    this.owner = owner;
+    this.isNode = isNode;
+  }
+
+  @Nullable Connection getConnection(int nodeId, int groupId) {
+    Slot[] slots = slotsByNodeId.get(nodeId);
+    if (slots == null) {
+      if (closed || owner.getAddress(nodeId) == null) {
+        return null;
+      }
+      slots = new Slot[] {new Slot(nodeId, groupId, false)};
+      slotsByNodeId.put(nodeId, slots);
+    }
+    Slot slot = slots[GroupIds.getLoopIndex(groupId, slots.length)];
+    slot.used = true;
+    return slot.open ? slot.connection : slot.getPendingConnection(groupId);
+  }
+
+  /** Pings silent connections, and closes those that stay silent. */
+  void checkConnections() {
+    long nowNanos = loop.getActiveNanos();
+    for (Slot slot : listSlots()) {
+      slot.checkSilence(nowNanos);
+    }
+  }
+
+  /** Reconnects at once to a node that is known to have restarted. */
+  void resetBackoff(int nodeId) {
+    Slot[] slots = slotsByNodeId.get(nodeId);
+    if (slots != null) {
+      for (Slot slot : slots) {
+        if (slot.connection == null && slot.interrupted) {
+          slot.backoffNanos = 0;
+          slot.connect();
+        }
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+    listSlots().forEach(Slot::retire);
+    slotsByNodeId.clear();
+  }
+
+  private List<Slot> listSlots() {
+    List<Slot> allSlots = new ArrayList<>();
+    slotsByNodeId.values().forEach(slots -> allSlots.addAll(List.of(slots)));
+    return allSlots;
+  }
+
+  /** The connection to one remote event loop. */
+  private final class Slot implements ConnectionHandler {
+    private final int nodeId;
+
+    /** A group of the remote loop: its index, once the node's loop count is known. */
+    private int routingGroupId;
+
+    private boolean loopCountKnown;
+    private @Nullable Connection connection;
+    private boolean open;
+    private boolean used;
+    private boolean retired;
+
+    /** Whether a message was lost or unsent since the connection was last open. */
+    private boolean interrupted;
+
+    /** Why this end closed the connection, or null. */
+    private @Nullable String failure;
+
+    private long waitStartNanos = NOT_WAITING;
+    private long openNanos;
+    private long backoffNanos;
+    private long retryNanos;
+
+    Slot(int nodeId, int routingGroupId, boolean loopCountKnown) {
+      this.nodeId = nodeId;
+      this.routingGroupId = routingGroupId;
+      this.loopCountKnown = loopCountKnown;
+    }
+
+    /**
+     * A node may queue messages behind the handshake, which rejects another cluster. A client's
+     * handshake does not, and its transaction ids could be valid in a cluster that took the port.
+     */
+    @Nullable Connection getPendingConnection(int groupId) {
+      if (connection == null && loop.getMonotonicNanos() >= retryNanos) {
+        connect();
+      }
+      if (isNode && connection != null && (loopCountKnown || groupId == routingGroupId)) {
+        return connection;
+      }
+      interrupted = true;
+      return null;
+    }
+
+    void connect() {
+      Address address = owner.getAddress(nodeId);
+      if (address != null && connection == null && !retired) {
+        failure = null;
+        waitStartNanos = loop.getActiveNanos();
+        connection = loop.connect(address, routingGroupId, this);
+      }
+    }
+
+    void checkSilence(long nowNanos) {
+      if (connection == null) {
+        return;
+      }
+      if (open && connection.getLastReceiveNanos() >= waitStartNanos) {
+        waitStartNanos = NOT_WAITING;
+      }
+      if (waitStartNanos != NOT_WAITING) {
+        if (nowNanos - waitStartNanos > RESPONSE_TIMEOUT_NANOS) {
+          fail(connection, "no response for " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
+        }
+      } else if ((used || isNode) && nowNanos - connection.getLastReceiveNanos() > PING_AFTER_NANOS) {
+        // A client's idle connections, of which a cluster has tens of thousands, cost nothing.
+        used = false;
+        waitStartNanos = nowNanos;
+        connection.send(new Ping());
+      }
+    }
+
+    private void fail(Connection failed, String cause) {
+      open = false;
+      failure = cause;
+      failed.close();
+    }
+
+    void retire() {
+      retired = true;
+      open = false;
+      if (connection != null) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      if (retired || failure != null) {
+        return;
+      }
+      Peer peer = opened.getPeer();
+      NodeIdentity identity = peer.node();
+      if (identity == null || identity.nodeId() != nodeId || !owner.isInCluster(identity)) {
+        fail(opened, "another node or cluster answered: " + identity);
+        return;
+      }
+      open = true;
+      openNanos = loop.getMonotonicNanos();
+      waitStartNanos = NOT_WAITING;
+      boolean resized = adoptLoopCount(peer);
+      IntPredicate interruptedGroupIds =
+          interrupted
+              ? groupId -> resized || GroupIds.getLoopIndex(groupId, peer.loopCount()) == peer.loopIndex()
+              : null;
+      interrupted = false;
+      handler.onOpen(opened);
+      owner.onOpen(nodeId, opened, interruptedGroupIds);
+    }
+
+    /** Returns whether the node's loop count was unknown or has changed. */
+    private boolean adoptLoopCount(Peer peer) {
+      Slot[] oldSlots = slotsByNodeId.get(nodeId);
+      if (oldSlots == null || (loopCountKnown && oldSlots.length == peer.loopCount())) {
+        return false;
+      }
+      for (Slot slot : oldSlots) {
+        if (slot != this) {
+          slot.retire();
+          interrupted = true;
+        }
+      }
+      loopCountKnown = true;
+      routingGroupId = peer.loopIndex();
+      Slot[] slots = new Slot[peer.loopCount()];
+      for (int index = 0; index < slots.length; index++) {
+        slots[index] = index == peer.loopIndex() ? this : new Slot(nodeId, index, true);
+      }
+      slotsByNodeId.put(nodeId, slots);
+      return true;
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      if (open && !(message instanceof Pong) && !owner.onMessage(nodeId, message)) {
+        handler.onMessage(source, message);
+      }
+    }
+
+    @Override
+    public void onClose(Connection failed, CloseReason reason, String detail) {
+      long nowNanos = loop.getMonotonicNanos();
+      // The first retry is immediate, because its refusal is the evidence that the process is down.
+      boolean wasStable = open && nowNanos - openNanos > MAX_BACKOFF_NANOS;
+      backoffNanos =
+          wasStable ? 0 : Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+      long delayNanos = backoffNanos / 2 + loop.getRandom().nextLong(backoffNanos / 2 + 1);
+      retryNanos = nowNanos + delayNanos;
+      connection = null;
+      open = false;
+      interrupted = true;
+      if (closed) {
+        return;
+      }
+      String cause = failure != null ? failure : detail;
+      CloseReason reportedReason = failure != null ? CloseReason.LOST : reason;
+      loop.schedule(delayNanos, this::reconnect);
+      handler.onClose(failed, reportedReason, cause);
+      owner.onClose(
+          nodeId, failed, reportedReason,
+          "node " + nodeId + " at " + owner.getAddress(nodeId) + ": " + cause);
+    }
+
+    private void reconnect() {
+      if (owner.shouldReconnect(nodeId) && loop.getMonotonicNanos() >= retryNanos) {
+        connect();
+      }
+    }
+  }
+}

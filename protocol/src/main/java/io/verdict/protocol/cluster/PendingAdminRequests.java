@@ -1,0 +1,142 @@
+package io.verdict.protocol.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.AdminRequest;
+import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Requests to the metadata leader, each resent until it is answered or its deadline passes. */
+final class PendingAdminRequests implements ClusterView.Listener {
+  private static final int MAX_PENDING_COUNT = 1_000;
+  private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
+
+  private final EventLoop loop;
+  private final ClusterClient cluster;
+  private final Map<UUID, Request> requests = new LinkedHashMap<>();
+
+  PendingAdminRequests(EventLoop loop, ClusterClient cluster) {
+    this.loop = loop;
+    this.cluster = cluster;
+  }
+
+  void addRequest(
+      AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback) {
+    Request request = new Request(operation, validateOnly, timeoutNanos, callback);
+    requests.put(request.requestId, request);
+    if (requests.size() > MAX_PENDING_COUNT) {
+      loop.execute(
+          () -> request.fail(ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " admin requests are pending"));
+    } else {
+      request.send();
+    }
+  }
+
+  void onResponse(AdminResponse response) {
+    Request request = requests.get(response.requestId());
+    if (request == null) {
+      return;
+    }
+    switch (response.error()) {
+      case NOT_LEADER, NO_QUORUM, OVERLOADED -> request.lastRefusal = response.detail();
+      default -> {
+        request.response = response;
+        request.completeIfVisible();
+      }
+    }
+  }
+
+  void checkTimeouts() {
+    if (!requests.isEmpty()) {
+      List.copyOf(requests.values()).forEach(Request::checkTimeout);
+    }
+  }
+
+  void close() {
+    for (Request request : List.copyOf(requests.values())) {
+      request.fail(ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
+    }
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    if (groupId == GroupIds.METADATA) {
+      requests.values().forEach(Request::send);
+    }
+  }
+
+  @Override
+  public void onMetadataChange(int[] changedGroupIds) {
+    List.copyOf(requests.values()).forEach(Request::completeIfVisible);
+  }
+
+  private final class Request {
+    final UUID requestId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+    final long startNanos = loop.getMonotonicNanos();
+    final AdminOperation operation;
+    final boolean validateOnly;
+    final long timeoutNanos;
+    final Consumer<AdminResponse> callback;
+    long lastSendNanos;
+    @Nullable String lastRefusal;
+    @Nullable AdminResponse response;
+
+    Request(
+        AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback) {
+      this.operation = operation;
+      this.validateOnly = validateOnly;
+      this.timeoutNanos = timeoutNanos;
+      this.callback = callback;
+    }
+
+    void send() {
+      lastSendNanos = loop.getMonotonicNanos();
+      long remainingMillis = NANOSECONDS.toMillis(timeoutNanos - (lastSendNanos - startNanos));
+      if (response == null && remainingMillis > 0) {
+        int timeoutMillis = (int) Math.min(remainingMillis, Integer.MAX_VALUE);
+        cluster.sendToLeader(
+            GroupIds.METADATA, new AdminRequest(requestId, operation, validateOnly, timeoutMillis));
+      }
+    }
+
+    void checkTimeout() {
+      long nowNanos = loop.getMonotonicNanos();
+      if (nowNanos - startNanos >= timeoutNanos) {
+        String cause = lastRefusal != null ? lastRefusal : cluster.getLastConnectionError();
+        fail(
+            ErrorCode.TIMED_OUT,
+            "The metadata leader did not answer within %d ms%s"
+                .formatted(NANOSECONDS.toMillis(timeoutNanos), cause == null ? "" : "; last error: " + cause));
+      } else if (nowNanos - lastSendNanos >= RESEND_INTERVAL_NANOS) {
+        send();
+      }
+    }
+
+    void completeIfVisible() {
+      if (response != null && cluster.getMetadata().getVersion() >= response.metadataVersion()) {
+        complete(response);
+      }
+    }
+
+    /** Reports {@code error}, unless the leader has answered and only the metadata is late. */
+    void fail(ErrorCode error, String detail) {
+      complete(response != null ? response : new AdminResponse(requestId, error, detail, 0));
+    }
+
+    private void complete(AdminResponse result) {
+      if (requests.remove(requestId) != null) {
+        callback.accept(result);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Address;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Messages of cluster discovery, metadata distribution, broker liveness and administration. */
+public sealed interface ControllerMessage extends Message {
+  /** Asks any loop of any node for a {@link Description}. */
+  @Tag(1)
+  record GetDescription() implements ControllerMessage {}
+
+  /** Answers {@link GetDescription}. */
+  @Tag(2)
+  record Description(ClusterDescription description) implements ControllerMessage {}
+
+  /** Tests a silent connection to any loop of any node. */
+  @Tag(3)
+  record Ping() implements ControllerMessage {}
+
+  /** Answers {@link Ping}. */
+  @Tag(4)
+  record Pong() implements ControllerMessage {}
+
+  /**
+   * Subscribes this connection to a controller's announcements, or changes its subscription.
+   *
+   * @param followMetadata whether to receive a {@link MetadataUpdate} for each later version too
+   */
+  @Tag(5)
+  record Subscribe(boolean followMetadata, long metadataVersion) implements ControllerMessage {}
+
+  /**
+   * Sent periodically, and at once when the controller gains a leadership.
+   *
+   * @param leaderships the elected groups that the sender leads with a quorum
+   */
+  @Tag(6)
+  record Announcement(long metadataVersion, List<Leadership> leaderships)
+      implements ControllerMessage {}
+
+  /** The sender's leadership of the metadata log or of a shard. */
+  record Leadership(int groupId, long term) {}
+
+  /**
+   * Advances a subscriber's metadata to {@code version}.
+   *
+   * @param baseVersion the version that {@code delta} applies to, or 0 for a snapshot
+   * @param delta a {@code MetadataDelta}, encoded once for all subscribers
+   */
+  @Tag(7)
+  record MetadataUpdate(long baseVersion, long version, byte[] delta)
+      implements ControllerMessage {}
+
+  /**
+   * Asks the metadata leader to perform an operation.
+   *
+   * @param requestId random, and the same in retries, so that the operation is performed once
+   * @param timeoutMillis the time after which the request is dropped if it is still queued
+   */
+  @Tag(8)
+  record AdminRequest(
+      UUID requestId, AdminOperation operation, boolean validateOnly, int timeoutMillis)
+      implements ControllerMessage {}
+
+  /**
+   * Answers {@link AdminRequest}.
+   *
+   * @param detail the cause of an error, for the user
+   * @param metadataVersion a version that includes the operation's effect
+   */
+  @Tag(9)
+  record AdminResponse(UUID requestId, ErrorCode error, String detail, long metadataVersion)
+      implements ControllerMessage {}
+
+  /**
+   * Registers the sending broker, as identified by the handshake, and shows that it is alive.
+   *
+   * @param diskImpaired whether its disk is full or has been stalled for long
+   */
+  @Tag(10)
+  record BrokerHeartbeat(
+      Address address, @Nullable String rack, boolean diskImpaired, boolean shuttingDown)
+      implements ControllerMessage, NodeOnly {}
+
+  /** Tells the metadata leader the state of partitions that the sender was appointed to lead. */
+  @Tag(11)
+  record PartitionReports(List<PartitionReport> reports) implements ControllerMessage, NodeOnly {}
+
+  /**
+   * One partition's state in {@code leaderEpoch}.
+   *
+   * @param serving false, with empty lists, if the appointee has long been without a quorum
+   * @param voters the latest committed membership
+   * @param caughtUpNodeIds the replicas that lack few or no committed entries
+   */
+  record PartitionReport(
+      int groupId,
+      int leaderEpoch,
+      boolean serving,
+      List<ReplicaId> voters,
+      List<Integer> caughtUpNodeIds) {}
+
+  /** Tells the metadata leader how many brokers' heartbeats reach the sending controller. */
+  @Tag(12)
+  record BrokerReachability(int brokerCount) implements ControllerMessage, NodeOnly {}
+}

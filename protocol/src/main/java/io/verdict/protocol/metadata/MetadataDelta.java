@@ -1,0 +1,54 @@
+package io.verdict.protocol.metadata;
+
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.log.ReplicaId;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Changes that take effect together, in order. A snapshot is the delta from empty metadata.
+ * Partitions are grouped by their new value, which keeps the encoding to a few bytes per partition
+ * and lets the partitions share their arrays on the heap.
+ */
+public record MetadataDelta(List<Change> changes) {
+  public static final Codec<MetadataDelta> CODEC = Codec.of(MetadataDelta.class);
+
+  /** One change. */
+  public sealed interface Change {}
+
+  /** Registers or updates a broker. */
+  @Tag(1)
+  public record SetBroker(BrokerMetadata broker) implements Change {}
+
+  /** Unregisters a broker. */
+  @Tag(2)
+  public record RemoveBroker(int nodeId) implements Change {}
+
+  /** Creates or updates a topic. Its new partitions have no replicas and no leader yet. */
+  @Tag(3)
+  public record SetTopic(TopicMetadata topic) implements Change {}
+
+  /** Deletes a topic and its partitions. */
+  @Tag(4)
+  public record RemoveTopic(UUID topicId) implements Change {}
+
+  /** Sets the placement of the partitions in {@code groupIds}. */
+  @Tag(5)
+  public record SetReplicas(
+      int[] groupIds, int[] replicaNodeIds, int[] targetNodeIds, List<ReplicaId> initialVoters)
+      implements Change {}
+
+  /** Appoints the leader of the partitions in {@code groupIds}, each at its own epoch. */
+  @Tag(6)
+  public record SetLeader(int[] groupIds, int[] leaderEpochs, int leaderId, long incarnationId)
+      implements Change {}
+
+  /** Keeps the group ids of deleted partitions reserved in a snapshot. */
+  @Tag(7)
+  public record SetNextGroupId(int nextGroupId) implements Change {}
+
+  /** Starts or ends a rebalance. */
+  @Tag(8)
+  public record SetRebalancing(boolean rebalancing) implements Change {}
+}

@@ -1,0 +1,252 @@
+package io.verdict.protocol.metadata;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.RemoveBroker;
+import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
+import io.verdict.protocol.metadata.MetadataDelta.SetLeader;
+import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
+import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
+import io.verdict.protocol.metadata.MetadataDelta.SetReplicas;
+import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** The metadata as built from deltas, by the same code on controllers, brokers and clients. */
+public final class MetadataImage implements ClusterMetadata {
+  private static final int[] NO_NODE_IDS = {};
+
+  /**
+   * The partitions that an update affected, in increasing order.
+   *
+   * @param reroutedGroupIds those of {@code changedGroupIds} with a new leader epoch
+   */
+  public record Update(int[] changedGroupIds, int[] reroutedGroupIds) {}
+
+  private final Int2ObjectHashMap<BrokerMetadata> brokers = new Int2ObjectHashMap<>();
+  private final Map<String, TopicMetadata> topicsByName = new TreeMap<>();
+  private final Map<UUID, TopicMetadata> topicsById = new HashMap<>();
+  private Int2ObjectHashMap<PartitionMetadata> partitions = createPartitionMap();
+  private List<BrokerMetadata> sortedBrokers = List.of();
+  private int nextGroupId = GroupIds.FIRST_PARTITION;
+  private boolean rebalancing;
+  private long version;
+
+  /** Returns a map whose iterations may be nested, unlike those of Agrona's default. */
+  private static Int2ObjectHashMap<PartitionMetadata> createPartitionMap() {
+    return new Int2ObjectHashMap<>(8, 0.65f, false);
+  }
+
+  public Update applyDelta(long newVersion, MetadataDelta delta) {
+    IntHashSet changed = new IntHashSet();
+    IntHashSet rerouted = new IntHashSet();
+    for (Change change : delta.changes()) {
+      applyChange(change, changed, rerouted);
+    }
+    sortedBrokers =
+        brokers.values().stream().sorted(Comparator.comparingInt(BrokerMetadata::nodeId)).toList();
+    version = newVersion;
+    return new Update(toSortedArray(changed), toSortedArray(rerouted));
+  }
+
+  /** Replaces everything. Every old or new partition counts as changed. */
+  public Update applySnapshot(long newVersion, MetadataDelta snapshot) {
+    Int2ObjectHashMap<PartitionMetadata> previous = partitions;
+    partitions = createPartitionMap();
+    brokers.clear();
+    topicsByName.clear();
+    topicsById.clear();
+    Update update = applyDelta(newVersion, snapshot);
+    if (previous.isEmpty()) {
+      return update;
+    }
+    IntHashSet changed = new IntHashSet();
+    IntHashSet rerouted = new IntHashSet();
+    changed.addAll(previous.keySet());
+    for (PartitionMetadata partition : partitions.values()) {
+      PartitionMetadata old = previous.get(partition.groupId());
+      changed.add(partition.groupId());
+      if (old == null || old.leaderEpoch() != partition.leaderEpoch()) {
+        rerouted.add(partition.groupId());
+      }
+    }
+    return new Update(toSortedArray(changed), toSortedArray(rerouted));
+  }
+
+  public MetadataDelta createSnapshot() {
+    List<Change> changes = new ArrayList<>();
+    changes.add(new SetNextGroupId(nextGroupId));
+    changes.add(new SetRebalancing(rebalancing));
+    sortedBrokers.forEach(broker -> changes.add(new SetBroker(broker)));
+    PartitionChanges values = new PartitionChanges();
+    for (TopicMetadata topic : topicsByName.values()) {
+      changes.add(new SetTopic(topic));
+      for (int groupId : topic.groupIds()) {
+        PartitionMetadata partition = requirePartition(groupId);
+        values.setReplicas(
+            groupId, partition.replicaNodeIds(), partition.targetNodeIds(), partition.initialVoters());
+        values.setLeader(
+            groupId, partition.leaderId(), partition.leaderIncarnationId(), partition.leaderEpoch());
+      }
+    }
+    changes.addAll(values.toChanges());
+    return new MetadataDelta(changes);
+  }
+
+  private void applyChange(Change change, IntHashSet changed, IntHashSet rerouted) {
+    if (change instanceof SetBroker set) {
+      brokers.put(set.broker().nodeId(), set.broker());
+    } else if (change instanceof RemoveBroker remove) {
+      brokers.remove(remove.nodeId());
+    } else if (change instanceof SetTopic set) {
+      setTopic(set.topic(), changed);
+    } else if (change instanceof RemoveTopic remove) {
+      removeTopic(remove.topicId(), changed);
+    } else if (change instanceof SetReplicas set) {
+      setReplicas(set, changed);
+    } else if (change instanceof SetLeader set) {
+      setLeader(set, changed, rerouted);
+    } else if (change instanceof SetNextGroupId set) {
+      nextGroupId = set.nextGroupId();
+    } else {
+      rebalancing = ((SetRebalancing) change).rebalancing();
+    }
+  }
+
+  private void setTopic(TopicMetadata topic, IntHashSet changed) {
+    topicsByName.put(topic.name(), topic);
+    topicsById.put(topic.topicId(), topic);
+    for (int index = 0; index < topic.groupIds().length; index++) {
+      int groupId = topic.groupIds()[index];
+      changed.add(groupId);
+      nextGroupId = Math.max(nextGroupId, groupId + 1);
+      if (!partitions.containsKey(groupId)) {
+        partitions.put(
+            groupId,
+            new PartitionMetadata(
+                groupId, topic.topicId(), index, NO_NODE_IDS, NO_NODE_IDS, List.of(),
+                NodeIdentity.NO_NODE, 0, 0));
+      }
+    }
+  }
+
+  private void removeTopic(UUID topicId, IntHashSet changed) {
+    TopicMetadata topic = topicsById.remove(topicId);
+    if (topic == null) {
+      throw new InvariantViolation("Metadata delta removes unknown topicId=" + topicId);
+    }
+    topicsByName.remove(topic.name());
+    for (int groupId : topic.groupIds()) {
+      partitions.remove(groupId);
+      changed.add(groupId);
+    }
+  }
+
+  private void setReplicas(SetReplicas change, IntHashSet changed) {
+    for (int groupId : change.groupIds()) {
+      PartitionMetadata old = requirePartition(groupId);
+      partitions.put(
+          groupId,
+          new PartitionMetadata(
+              groupId, old.topicId(), old.partitionIndex(), change.replicaNodeIds(),
+              change.targetNodeIds(), change.initialVoters(), old.leaderId(),
+              old.leaderIncarnationId(), old.leaderEpoch()));
+      changed.add(groupId);
+    }
+  }
+
+  private void setLeader(SetLeader change, IntHashSet changed, IntHashSet rerouted) {
+    for (int index = 0; index < change.groupIds().length; index++) {
+      int groupId = change.groupIds()[index];
+      int leaderEpoch = change.leaderEpochs()[index];
+      PartitionMetadata old = requirePartition(groupId);
+      InvariantViolation.check(
+          leaderEpoch > old.leaderEpoch(),
+          "Leader epoch must increase: groupId=%d, previousEpoch=%d, leaderEpoch=%d",
+          groupId, old.leaderEpoch(), leaderEpoch);
+      partitions.put(
+          groupId,
+          new PartitionMetadata(
+              groupId, old.topicId(), old.partitionIndex(), old.replicaNodeIds(),
+              old.targetNodeIds(), old.initialVoters(), change.leaderId(), change.incarnationId(),
+              leaderEpoch));
+      changed.add(groupId);
+      rerouted.add(groupId);
+    }
+  }
+
+  private PartitionMetadata requirePartition(int groupId) {
+    PartitionMetadata partition = partitions.get(groupId);
+    if (partition == null) {
+      throw new InvariantViolation("Metadata refers to unknown groupId=" + groupId);
+    }
+    return partition;
+  }
+
+  private static int[] toSortedArray(IntHashSet values) {
+    return values.stream().mapToInt(Integer::intValue).sorted().toArray();
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
+  }
+
+  @Override
+  public @Nullable BrokerMetadata getBroker(int nodeId) {
+    return brokers.get(nodeId);
+  }
+
+  @Override
+  public List<BrokerMetadata> getBrokers() {
+    return sortedBrokers;
+  }
+
+  @Override
+  public @Nullable TopicMetadata getTopic(String name) {
+    return topicsByName.get(name);
+  }
+
+  @Override
+  public @Nullable TopicMetadata getTopic(UUID topicId) {
+    return topicsById.get(topicId);
+  }
+
+  @Override
+  public Collection<TopicMetadata> getTopics() {
+    return Collections.unmodifiableCollection(topicsByName.values());
+  }
+
+  @Override
+  public @Nullable PartitionMetadata getPartition(int groupId) {
+    return partitions.get(groupId);
+  }
+
+  @Override
+  public Collection<PartitionMetadata> getPartitions() {
+    return Collections.unmodifiableCollection(partitions.values());
+  }
+
+  @Override
+  public int getNextGroupId() {
+    return nextGroupId;
+  }
+
+  @Override
+  public boolean isRebalancing() {
+    return rebalancing;
+  }
+}

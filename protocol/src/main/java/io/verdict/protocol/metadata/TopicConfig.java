@@ -1,0 +1,115 @@
+package io.verdict.protocol.metadata;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A topic's settings, with Kafka's names and meanings.
+ *
+ * @param retentionMillis {@code retention.ms}, or {@link #UNLIMITED}
+ * @param retentionBytes {@code retention.bytes} per partition, or {@link #UNLIMITED}
+ * @param maxMessageBytes {@code max.message.bytes}, the limit on one record batch
+ */
+public record TopicConfig(
+    long retentionMillis,
+    long retentionBytes,
+    long segmentBytes,
+    long segmentMillis,
+    int maxMessageBytes) {
+  public static final long UNLIMITED = -1;
+  public static final int MAX_MESSAGE_BYTES_LIMIT = 8 << 20;
+
+  private static final long WEEK_MILLIS = 7L * 24 * 3_600_000;
+  public static final TopicConfig DEFAULT =
+      new TopicConfig(WEEK_MILLIS, UNLIMITED, 128 << 20, WEEK_MILLIS, 1_048_588);
+
+  /**
+   * Parses settings that override the defaults.
+   *
+   * @throws IllegalArgumentException naming the key that is unsupported or has an invalid value
+   */
+  public static TopicConfig parse(Map<String, String> configs) {
+    Map<String, String> values = DEFAULT.toMap();
+    normalizeConfigs(configs)
+        .forEach(
+            (key, value) -> {
+              checkKey(key);
+              values.put(key, value);
+            });
+    if (!"delete".equals(values.get("cleanup.policy"))) {
+      throw new IllegalArgumentException(
+          "cleanup.policy='%s' is not supported; the only policy is 'delete'"
+              .formatted(values.get("cleanup.policy")));
+    }
+    return new TopicConfig(
+        parseNumber(values, "retention.ms", UNLIMITED, Long.MAX_VALUE),
+        parseNumber(values, "retention.bytes", UNLIMITED, Long.MAX_VALUE),
+        parseNumber(values, "segment.bytes", 1_024, 1 << 30),
+        parseNumber(values, "segment.ms", 1, Long.MAX_VALUE),
+        (int) parseNumber(values, "max.message.bytes", 1, MAX_MESSAGE_BYTES_LIMIT));
+  }
+
+  /** Returns {@code configs} sorted, in lower case and without surrounding whitespace. */
+  public static Map<String, String> normalizeConfigs(Map<String, String> configs) {
+    Map<String, String> normalized = new TreeMap<>();
+    configs.forEach(
+        (key, value) -> {
+          if (normalized.put(normalizeText(key), normalizeText(value)) != null) {
+            throw new IllegalArgumentException("Topic setting '" + key + "' is given twice");
+          }
+        });
+    return normalized;
+  }
+
+  /** Returns {@code configs} without the settings named in {@code keys}, which must be valid. */
+  public static Map<String, String> removeKeys(Map<String, String> configs, List<String> keys) {
+    Map<String, String> remaining = normalizeConfigs(configs);
+    for (String key : keys) {
+      checkKey(normalizeText(key));
+      remaining.remove(normalizeText(key));
+    }
+    return remaining;
+  }
+
+  /** Returns every setting by name, in a new map. */
+  public Map<String, String> toMap() {
+    Map<String, String> values = new LinkedHashMap<>();
+    values.put("cleanup.policy", "delete");
+    values.put("max.message.bytes", Integer.toString(maxMessageBytes));
+    values.put("retention.bytes", Long.toString(retentionBytes));
+    values.put("retention.ms", Long.toString(retentionMillis));
+    values.put("segment.bytes", Long.toString(segmentBytes));
+    values.put("segment.ms", Long.toString(segmentMillis));
+    return values;
+  }
+
+  private static String normalizeText(String text) {
+    return text.strip().toLowerCase(Locale.ROOT);
+  }
+
+  private static void checkKey(String key) {
+    if (!DEFAULT.toMap().containsKey(key)) {
+      throw new IllegalArgumentException(
+          "Topic setting '%s' is not supported; the settings are %s"
+              .formatted(key, DEFAULT.toMap().keySet()));
+    }
+  }
+
+  private static long parseNumber(Map<String, String> values, String key, long min, long max) {
+    String text = values.getOrDefault(key, "");
+    String problem = "%s='%s' is not an integer from %d to %d".formatted(key, text, min, max);
+    long value;
+    try {
+      value = Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException(problem, e);
+    }
+    if (value < min || value > max || text.length() > 20) {
+      throw new IllegalArgumentException(problem);
+    }
+    return value;
+  }
+}
