@@ -136,7 +136,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
   @Override
   public void sendAdminRequest(
-      AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback) {
+      AdminOperation operation,
+      boolean validateOnly,
+      long timeoutNanos,
+      Consumer<AdminResponse> callback) {
     adminRequests.addRequest(operation, validateOnly, timeoutNanos, callback);
   }
 
@@ -270,7 +273,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     }
 
     @Override
-    public void onOpen(int nodeId, Connection connection, @Nullable IntPredicate interruptedGroupIds) {
+    public void onOpen(
+        int nodeId, Connection connection, @Nullable IntPredicate interruptedGroupIds) {
       subscriptions.subscribeToAll();
       listeners.forEach(listener -> listener.onConnectionOpen(nodeId));
       if (interruptedGroupIds == null) {

@@ -1,13 +1,13 @@
 package io.verdict.protocol.cluster;
 
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
-import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.protocol.net.ConnectionHandler.CloseReason;
-import java.util.function.Consumer;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ public interface ClusterView {
 
   /**
    * Returns the connection to the loop that owns {@code groupId} on {@code nodeId}, and opens it if
-   * needed. Returns null while the address is unknown or a reconnect is being delayed, and for a client until the handshake has shown the expected cluster and node.
+   * needed. Returns null while the address is unknown or a reconnect is being delayed, and for a
+   * client until the handshake has shown the expected cluster and node.
    */
   @Nullable Connection getConnection(int nodeId, int groupId);
 
@@ -51,7 +52,10 @@ public interface ClusterView {
    * effect, unless the timeout passed first. After TIMED_OUT the operation may still take effect.
    */
   void sendAdminRequest(
-      AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback);
+      AdminOperation operation,
+      boolean validateOnly,
+      long timeoutNanos,
+      Consumer<AdminResponse> callback);
 
   void addListener(Listener listener);
 

@@ -174,7 +174,8 @@ final class ConnectionPool {
         if (nowNanos - waitStartNanos > RESPONSE_TIMEOUT_NANOS) {
           fail(connection, "no response for " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
         }
-      } else if ((used || isNode) && nowNanos - connection.getLastReceiveNanos() > PING_AFTER_NANOS) {
+      } else if ((used || isNode)
+          && nowNanos - connection.getLastReceiveNanos() > PING_AFTER_NANOS) {
         // A client's idle connections, of which a cluster has tens of thousands, cost nothing.
         used = false;
         waitStartNanos = nowNanos;
@@ -213,7 +214,8 @@ final class ConnectionPool {
       boolean resized = adoptLoopCount(peer);
       IntPredicate interruptedGroupIds =
           interrupted
-              ? groupId -> resized || GroupIds.getLoopIndex(groupId, peer.loopCount()) == peer.loopIndex()
+              ? groupId ->
+                  resized || GroupIds.getLoopIndex(groupId, peer.loopCount()) == peer.loopIndex()
               : null;
       interrupted = false;
       handler.onOpen(opened);
@@ -255,7 +257,9 @@ final class ConnectionPool {
       // The first retry is immediate, because its refusal is the evidence that the process is down.
       boolean wasStable = open && nowNanos - openNanos > MAX_BACKOFF_NANOS;
       backoffNanos =
-          wasStable ? 0 : Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+          wasStable
+              ? 0
+              : Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
       long delayNanos = backoffNanos / 2 + loop.getRandom().nextLong(backoffNanos / 2 + 1);
       retryNanos = nowNanos + delayNanos;
       connection = null;
@@ -269,7 +273,9 @@ final class ConnectionPool {
       loop.schedule(delayNanos, this::reconnect);
       handler.onClose(failed, reportedReason, cause);
       owner.onClose(
-          nodeId, failed, reportedReason,
+          nodeId,
+          failed,
+          reportedReason,
           "node " + nodeId + " at " + owner.getAddress(nodeId) + ": " + cause);
     }
 

@@ -97,7 +97,9 @@ final class ControllerSubscriptions {
       expectedVersion = getHighestVersion();
       expectedSinceNanos = nowNanos;
     }
-    if (source == null || !isResponsive(source) || nowNanos - expectedSinceNanos > SOURCE_TIMEOUT_NANOS) {
+    if (source == null
+        || !isResponsive(source)
+        || nowNanos - expectedSinceNanos > SOURCE_TIMEOUT_NANOS) {
       switchSource();
     }
   }
@@ -106,7 +108,9 @@ final class ControllerSubscriptions {
     long highestVersion = getHighestVersion();
     List<Subscription> candidates =
         subscriptions.stream()
-            .filter(candidate -> isResponsive(candidate) && candidate.announcedVersion == highestVersion)
+            .filter(
+                candidate ->
+                    isResponsive(candidate) && candidate.announcedVersion == highestVersion)
             .toList();
     if (candidates.isEmpty()) {
       return;
@@ -140,7 +144,8 @@ final class ControllerSubscriptions {
 
   private void sendSubscribe(Subscription subscription) {
     if (subscription.connection != null) {
-      subscription.connection.send(new Subscribe(subscription.equals(source), metadata.getVersion()));
+      subscription.connection.send(
+          new Subscribe(subscription.equals(source), metadata.getVersion()));
     }
   }
 }

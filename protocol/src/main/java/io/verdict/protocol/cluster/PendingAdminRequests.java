@@ -31,12 +31,17 @@ final class PendingAdminRequests implements ClusterView.Listener {
   }
 
   void addRequest(
-      AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback) {
+      AdminOperation operation,
+      boolean validateOnly,
+      long timeoutNanos,
+      Consumer<AdminResponse> callback) {
     Request request = new Request(operation, validateOnly, timeoutNanos, callback);
     requests.put(request.requestId, request);
     if (requests.size() > MAX_PENDING_COUNT) {
       loop.execute(
-          () -> request.fail(ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " admin requests are pending"));
+          () ->
+              request.fail(
+                  ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " admin requests are pending"));
     } else {
       request.send();
     }
@@ -64,7 +69,8 @@ final class PendingAdminRequests implements ClusterView.Listener {
 
   void close() {
     for (Request request : List.copyOf(requests.values())) {
-      request.fail(ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
+      request.fail(
+          ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
     }
   }
 
@@ -92,7 +98,10 @@ final class PendingAdminRequests implements ClusterView.Listener {
     @Nullable AdminResponse response;
 
     Request(
-        AdminOperation operation, boolean validateOnly, long timeoutNanos, Consumer<AdminResponse> callback) {
+        AdminOperation operation,
+        boolean validateOnly,
+        long timeoutNanos,
+        Consumer<AdminResponse> callback) {
       this.operation = operation;
       this.validateOnly = validateOnly;
       this.timeoutNanos = timeoutNanos;
@@ -116,7 +125,9 @@ final class PendingAdminRequests implements ClusterView.Listener {
         fail(
             ErrorCode.TIMED_OUT,
             "The metadata leader did not answer within %d ms%s"
-                .formatted(NANOSECONDS.toMillis(timeoutNanos), cause == null ? "" : "; last error: " + cause));
+                .formatted(
+                    NANOSECONDS.toMillis(timeoutNanos),
+                    cause == null ? "" : "; last error: " + cause));
       } else if (nowNanos - lastSendNanos >= RESEND_INTERVAL_NANOS) {
         send();
       }

@@ -8,7 +8,15 @@ public final class MessageCodec {
   public static final Codec<Message> INSTANCE =
       Codec.ofFamilies(
           Message.class,
-          Map.of(1, NodeMessage.class, 3, CoordinatorMessage.class, 4, BrokerMessage.class));
+          Map.of(
+              1,
+              NodeMessage.class,
+              2,
+              ControllerMessage.class,
+              3,
+              CoordinatorMessage.class,
+              4,
+              BrokerMessage.class));
 
   private MessageCodec() {}
 }

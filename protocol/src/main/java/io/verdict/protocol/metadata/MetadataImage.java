@@ -97,9 +97,15 @@ public final class MetadataImage implements ClusterMetadata {
       for (int groupId : topic.groupIds()) {
         PartitionMetadata partition = requirePartition(groupId);
         values.setReplicas(
-            groupId, partition.replicaNodeIds(), partition.targetNodeIds(), partition.initialVoters());
+            groupId,
+            partition.replicaNodeIds(),
+            partition.targetNodeIds(),
+            partition.initialVoters());
         values.setLeader(
-            groupId, partition.leaderId(), partition.leaderIncarnationId(), partition.leaderEpoch());
+            groupId,
+            partition.leaderId(),
+            partition.leaderIncarnationId(),
+            partition.leaderEpoch());
       }
     }
     changes.addAll(values.toChanges());
@@ -137,8 +143,15 @@ public final class MetadataImage implements ClusterMetadata {
         partitions.put(
             groupId,
             new PartitionMetadata(
-                groupId, topic.topicId(), index, NO_NODE_IDS, NO_NODE_IDS, List.of(),
-                NodeIdentity.NO_NODE, 0, 0));
+                groupId,
+                topic.topicId(),
+                index,
+                NO_NODE_IDS,
+                NO_NODE_IDS,
+                List.of(),
+                NodeIdentity.NO_NODE,
+                0,
+                0));
       }
     }
   }
@@ -161,9 +174,15 @@ public final class MetadataImage implements ClusterMetadata {
       partitions.put(
           groupId,
           new PartitionMetadata(
-              groupId, old.topicId(), old.partitionIndex(), change.replicaNodeIds(),
-              change.targetNodeIds(), change.initialVoters(), old.leaderId(),
-              old.leaderIncarnationId(), old.leaderEpoch()));
+              groupId,
+              old.topicId(),
+              old.partitionIndex(),
+              change.replicaNodeIds(),
+              change.targetNodeIds(),
+              change.initialVoters(),
+              old.leaderId(),
+              old.leaderIncarnationId(),
+              old.leaderEpoch()));
       changed.add(groupId);
     }
   }
@@ -176,12 +195,20 @@ public final class MetadataImage implements ClusterMetadata {
       InvariantViolation.check(
           leaderEpoch > old.leaderEpoch(),
           "Leader epoch must increase: groupId=%d, previousEpoch=%d, leaderEpoch=%d",
-          groupId, old.leaderEpoch(), leaderEpoch);
+          groupId,
+          old.leaderEpoch(),
+          leaderEpoch);
       partitions.put(
           groupId,
           new PartitionMetadata(
-              groupId, old.topicId(), old.partitionIndex(), old.replicaNodeIds(),
-              old.targetNodeIds(), old.initialVoters(), change.leaderId(), change.incarnationId(),
+              groupId,
+              old.topicId(),
+              old.partitionIndex(),
+              old.replicaNodeIds(),
+              old.targetNodeIds(),
+              old.initialVoters(),
+              change.leaderId(),
+              change.incarnationId(),
               leaderEpoch));
       changed.add(groupId);
       rerouted.add(groupId);

@@ -9,7 +9,8 @@ import java.util.UUID;
  *
  * @param replicaNodeIds the brokers that host a replica
  * @param targetNodeIds the voters that the leader must reach by membership changes; a subset of
- *     {@code replicaNodeIds}, and equal to it except during a reassignment. The first is the preferred leader
+ *     {@code replicaNodeIds}, and equal to it except during a reassignment. The first is the
+ *     preferred leader
  * @param initialVoters the membership before the first entry. It is emptied before any replica is
  *     removed, so that a replica created again is never mistaken for a founding one
  * @param leaderId the appointed leader, or {@code NodeIdentity.NO_NODE}
