@@ -1,0 +1,101 @@
+package io.verdict.server.raft;
+
+/** A replica's role as the follower of one term's leader. */
+final class Follower {
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final ReplicaLog log;
+  private final int leaderId;
+  private Connection connection;
+  private long sequence;
+
+  /** The highest index that is known to match the leader's log, synced or not. */
+  private long matchIndex;
+
+  private long acknowledgedIndex;
+
+  Follower(RaftHost host, RaftReplica replica, int leaderId, Connection connection) {
+    this.host = host;
+    this.replica = replica;
+    this.log = replica.getReplicaLog();
+    this.leaderId = leaderId;
+    this.connection = connection;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  void handleAppend(Connection source, Append append) {
+    if (append.sequence() <= sequence) {
+      return; // It was overtaken by an append on a newer connection.
+    }
+    sequence = append.sequence();
+    connection = source;
+    long previousIndex = append.previousIndex();
+    if (!log.containsEntry(previousIndex, append.previousTerm())) {
+      if (append.startsAtBase()) {
+        replica.downloadSnapshot(leaderId);
+      }
+      sendResponse(AppendStatus.MISMATCH, findRetryIndex(previousIndex));
+      return;
+    }
+    replica.cancelSnapshotDownload();
+    LogStore store = host.getStore();
+    boolean busy = store.isBacklogged() || (store.isDiskFull() && !append.usesReserve());
+    List<LogEntry> entries = busy ? List.of() : append.entries();
+    log.mergeEntries(previousIndex, entries);
+    matchIndex = Math.max(matchIndex, previousIndex + entries.size());
+    log.commitEntries(Math.min(append.commitIndex(), matchIndex));
+    if (replica.isClosed()) {
+      return;
+    }
+    boolean synced = log.getSyncedIndex() >= matchIndex;
+    if (!synced) {
+      host.scheduleFlush(replica);
+    }
+    if (busy) {
+      sendResponse(AppendStatus.BUSY, previousIndex);
+    } else if (synced || append.respondNow()) {
+      sendResponse(AppendStatus.ACCEPTED, 0);
+    }
+  }
+
+  /** Skips the conflicting entry's whole term, so that a probe is needed per term, not per entry. */
+  private long findRetryIndex(long rejectedIndex) {
+    if (rejectedIndex > log.getLastIndex()) {
+      return log.getLastIndex();
+    }
+    long conflictingTerm = log.getTerm(rejectedIndex);
+    long index = rejectedIndex - 1;
+    while (index > log.getCommitIndex() && log.getTerm(index) == conflictingTerm) {
+      index--;
+    }
+    return index;
+  }
+
+  void onEntriesSynced() {
+    if (Math.min(matchIndex, log.getSyncedIndex()) > acknowledgedIndex) {
+      sendResponse(AppendStatus.ACCEPTED, 0);
+    }
+  }
+
+  private void sendResponse(AppendStatus status, long retryIndex) {
+    acknowledgedIndex = Math.min(matchIndex, log.getSyncedIndex());
+    connection.send(
+        new AppendResponse(
+            replica.getGroupId(),
+            replica.getTerm(),
+            log.getGeneration(),
+            sequence,
+            status,
+            acknowledgedIndex,
+            retryIndex,
+            log.getCommitIndex(),
+            host.getStore().getSyncedWalPosition()));
+  }
+}

@@ -1,0 +1,329 @@
+package io.verdict.server.raft;
+
+/** A replica's role as the leader of one term, whether it was elected or appointed. */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final byte[] EMPTY_PAYLOAD = {};
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final ReplicaLog log;
+  private final List<Replicator> replicators = new ArrayList<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+
+  /** The index of this term's first entry. */
+  private final long termStartIndex;
+
+  private final long startNanos;
+
+  private boolean voter;
+  private long sequence;
+  private long uncommittedBytes;
+
+  /** The last index and the commit index at the last flush. Later ones wait for the next flush. */
+  private long releasedIndex;
+
+  private long releasedCommitIndex;
+
+  /** Whether a poll since the last flush found something that was not released. */
+  private boolean releaseDue;
+
+  private boolean confirmationRequested;
+  private boolean membershipMayDiffer;
+  private long polledCommitIndex;
+  private long commitProgressNanos;
+  private boolean commitStalled;
+
+  /** A request that a majority must answer with a sequence above {@code sequence}. */
+  private record Confirmation(long sequence, Consumer<Boolean> callback) {}
+
+  Leader(RaftHost host, RaftReplica replica) {
+    this.host = host;
+    this.replica = replica;
+    log = replica.getReplicaLog();
+    termStartIndex = log.getLastIndex() + 1;
+    startNanos = host.getNowNanos();
+    commitProgressNanos = startNanos;
+    polledCommitIndex = log.getCommitIndex();
+  }
+
+  /** Appends the first entry of the term. */
+  void start() {
+    updateReplicators();
+    // The first entry of a log tells the founding membership to replicas that join later.
+    if (termStartIndex == 1) {
+      appendEntry(LogEntry.Type.MEMBERSHIP, log.getMembership().encode());
+    } else {
+      appendEntry(LogEntry.Type.NO_OP, EMPTY_PAYLOAD);
+    }
+    host.scheduleFlush(replica);
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  long getTermStartIndex() {
+    return termStartIndex;
+  }
+
+  long getReleasedIndex() {
+    return releasedIndex;
+  }
+
+  long getReleasedCommitIndex() {
+    return releasedCommitIndex;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  long allocateSequence() {
+    return ++sequence;
+  }
+
+  List<Replicator> getReplicators() {
+    return replicators;
+  }
+
+  @Nullable Replicator findReplicator(int nodeId) {
+    for (int i = 0; i < replicators.size(); i++) {
+      if (replicators.get(i).getNodeId() == nodeId) {
+        return replicators.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Replicates to exactly the voters and the target nodes. */
+  void updateReplicators() {
+    List<Integer> peerIds = replica.getPeerIds();
+    for (Replicator replicator : List.copyOf(replicators)) {
+      if (!peerIds.contains(replicator.getNodeId())) {
+        replicator.close();
+        replicators.remove(replicator);
+      }
+    }
+    for (int nodeId : peerIds) {
+      if (findReplicator(nodeId) == null) {
+        replicators.add(new Replicator(host, replica, this, nodeId, log.getLastIndex() + 1));
+      }
+    }
+    replicators.forEach(Replicator::updateVoterStatus);
+    voter = log.getMembership().voters().contains(replica.getMember());
+    onFollowerIdentityChange();
+  }
+
+  void onFollowerIdentityChange() {
+    membershipMayDiffer = true;
+    host.schedulePoll(replica);
+  }
+
+  long appendEntry(LogEntry.Type type, byte[] payload) {
+    LogEntry entry = new LogEntry(replica.getTerm(), type, payload);
+    uncommittedBytes += ReplicaLog.getSizeBytes(entry);
+    host.schedulePoll(replica);
+    return log.appendEntry(entry);
+  }
+
+  /** Sends and syncs everything that was appended or committed so far. */
+  void flush() {
+    releasedIndex = log.getLastIndex();
+    releasedCommitIndex = log.getCommitIndex();
+    releaseDue = false;
+    log.syncEntries();
+    boolean respondNow = confirmationRequested;
+    confirmationRequested = false;
+    for (int i = 0; i < replicators.size(); i++) {
+      replicators.get(i).sendPending(respondNow);
+    }
+    completeConfirmations();
+  }
+
+  void handleResponse(Connection connection, int nodeId, AppendResponse response) {
+    Replicator replicator = findReplicator(nodeId);
+    if (replicator != null) {
+      replicator.handleResponse(connection, response);
+      host.schedulePoll(replica);
+      advanceCommitIndex();
+      completeConfirmations();
+    }
+  }
+
+  void advanceCommitIndex() {
+    // Only an entry of this term commits by being counted.
+    long floorIndex = Math.max(log.getCommitIndex(), termStartIndex - 1);
+    long index = raiseToMajorityIndex(floorIndex, log.getSyncedIndex());
+    for (int i = 0; i < replicators.size(); i++) {
+      index = raiseToMajorityIndex(index, replicators.get(i).getMatchIndex());
+    }
+    if (index > floorIndex) {
+      commitStalled = false;
+      log.commitEntries(index);
+      host.schedulePoll(replica);
+      if (replica.getGroupId() == GroupIds.METADATA) {
+        // Brokers learn appointments from any controller, so failover waits for this index.
+        host.scheduleFlush(replica);
+      }
+    }
+  }
+
+  private long raiseToMajorityIndex(long index, long candidateIndex) {
+    if (candidateIndex <= index) {
+      return index;
+    }
+    int voterCount = voter && log.getSyncedIndex() >= candidateIndex ? 1 : 0;
+    for (int i = 0; i < replicators.size(); i++) {
+      Replicator replicator = replicators.get(i);
+      voterCount += replicator.isVoter() && replicator.getMatchIndex() >= candidateIndex ? 1 : 0;
+    }
+    return voterCount >= log.getMembership().getMajorityCount() ? candidateIndex : index;
+  }
+
+  void onEntryApplied(long index, LogEntry entry) {
+    if (index >= termStartIndex) {
+      uncommittedBytes -= ReplicaLog.getSizeBytes(entry);
+    }
+  }
+
+  /** Returns whether this replica and the followers that meet {@code condition} are a majority. */
+  private boolean hasMajority(Predicate<Replicator> condition) {
+    int voterCount = voter ? 1 : 0;
+    for (int i = 0; i < replicators.size(); i++) {
+      Replicator replicator = replicators.get(i);
+      voterCount += replicator.isVoter() && condition.test(replicator) ? 1 : 0;
+    }
+    return voterCount >= log.getMembership().getMajorityCount();
+  }
+
+  boolean isInContactWithMajority() {
+    return hasMajority(Replicator::isInContact);
+  }
+
+  boolean hasQuorum() {
+    // An elected leader with a stalled disk hands over; an appointed one must be replaced.
+    boolean needsReplacement = host.isDiskStalled() && GroupIds.isPartition(replica.getGroupId());
+    return !commitStalled && !needsReplacement && isInContactWithMajority();
+  }
+
+  private boolean lacksDiskSpace() {
+    return host.getStore().isDiskFull()
+        || !hasMajority(replicator -> replicator.isInContact() && !replicator.isDiskFull());
+  }
+
+  /**
+   * Returns whether full followers must accept entries. Space is freed through the metadata log,
+   * and a leader that refuses new work appends only what completes earlier work.
+   */
+  boolean usesDiskReserve() {
+    return replica.getGroupId() == GroupIds.METADATA || lacksDiskSpace();
+  }
+
+  ErrorCode getAppendError() {
+    if (!hasQuorum()) {
+      return ErrorCode.NO_QUORUM;
+    }
+    if (replica.getGroupId() != GroupIds.METADATA && lacksDiskSpace()) {
+      return ErrorCode.DISK_FULL;
+    }
+    boolean overloaded =
+        uncommittedBytes >= host.getConfig().maxUncommittedBytes()
+            || host.getStore().isBacklogged();
+    return overloaded ? ErrorCode.OVERLOADED : ErrorCode.NONE;
+  }
+
+  void confirmLeadership(Consumer<Boolean> callback) {
+    confirmations.add(new Confirmation(sequence, callback));
+    confirmationRequested = true;
+    host.scheduleFlush(replica);
+    host.schedulePoll(replica);
+  }
+
+  private void completeConfirmations() {
+    while (!confirmations.isEmpty()) {
+      long requestSequence = confirmations.element().sequence();
+      if (!hasMajority(replicator -> replicator.getAcknowledgedSequence() > requestSequence)) {
+        return;
+      }
+      confirmations.remove().callback().accept(true);
+    }
+  }
+
+  private void failConfirmations() {
+    while (!confirmations.isEmpty()) {
+      Consumer<Boolean> callback = confirmations.remove().callback();
+      host.getLoop().runBeforeFlush(() -> callback.accept(false));
+    }
+  }
+
+  /** Does the periodic work. Returns false once the group is idle. */
+  boolean poll(long nowNanos) {
+    boolean active = false;
+    for (int i = 0; i < replicators.size(); i++) {
+      active |= replicators.get(i).poll(nowNanos);
+    }
+    if (membershipMayDiffer && replica.isLeader() && log.isMembershipCommitted()) {
+      changeMembership();
+    }
+    if (!confirmations.isEmpty()) {
+      if (!isInContactWithMajority()) {
+        failConfirmations();
+      }
+      confirmationRequested = true;
+      host.scheduleFlush(replica);
+    }
+    long commitIndex = log.getCommitIndex();
+    if (releasedIndex < log.getLastIndex() || releasedCommitIndex < commitIndex) {
+      // Under load, an entry that is appended before the next poll makes this flush unnecessary.
+      if (releaseDue) {
+        host.scheduleFlush(replica);
+      }
+      releaseDue = true;
+      active = true;
+    }
+    detectCommitStall(nowNanos, commitIndex);
+    return active || membershipMayDiffer || commitIndex < releasedIndex || confirmationRequested;
+  }
+
+  private void detectCommitStall(long nowNanos, long commitIndex) {
+    if (commitIndex >= releasedIndex) {
+      commitProgressNanos = Long.MAX_VALUE;
+    } else if (commitIndex > polledCommitIndex || commitProgressNanos == Long.MAX_VALUE) {
+      commitProgressNanos = nowNanos;
+    }
+    commitStalled = nowNanos - commitProgressNanos >= host.getConfig().stallTimeoutNanos();
+    polledCommitIndex = commitIndex;
+  }
+
+  /** Returns whether a follower holds everything that was committed at the previous poll. */
+  boolean isCaughtUp(Replicator replicator) {
+    return replicator.isHealthy()
+        && replicator.getMatchIndex() >= Math.max(polledCommitIndex, termStartIndex);
+  }
+
+  private void changeMembership() {
+    MembershipPlanner planner = new MembershipPlanner(log.getMembership(), replica.getTargetIds());
+    planner.addNode(replica.getMember(), true, true);
+    for (Replicator replicator : replicators) {
+      Member member = replicator.getMember();
+      if (member != null) {
+        planner.addNode(member, replicator.isInContact(), isCaughtUp(replicator));
+      }
+    }
+    membershipMayDiffer = !planner.isTargetReached();
+    Membership next = membershipMayDiffer ? planner.planNextStep() : null;
+    if (next != null) {
+      LOG.info("Changing membership: groupId={}, voters={}", replica.getGroupId(), next.voters());
+      appendEntry(LogEntry.Type.MEMBERSHIP, next.encode());
+      updateReplicators();
+      host.scheduleFlush(replica);
+    }
+  }
+
+  void close() {
+    replicators.forEach(Replicator::close);
+    replicators.clear();
+    failConfirmations();
+  }
+}

@@ -1,0 +1,20 @@
+package io.verdict.server.raft;
+
+/**
+ * The identity under which a replica votes and acknowledges. Every way to lose a log changes it, so
+ * a replica never answers for promises that it has forgotten.
+ *
+ * @param generation {@link #FOUNDING_GENERATION}, or random for a replica that was created later
+ */
+record Member(int nodeId, long directoryId, long generation) {
+  static final long FOUNDING_GENERATION = 0;
+
+  static Member createFounder(ReplicaId id) {
+    return new Member(id.nodeId(), id.directoryId(), FOUNDING_GENERATION);
+  }
+
+  static Member createFromPeer(Connection connection, long generation) {
+    NodeIdentity node = requireNonNull(connection.getPeer().node());
+    return new Member(node.nodeId(), node.directoryId(), generation);
+  }
+}

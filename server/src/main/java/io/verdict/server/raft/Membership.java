@@ -1,0 +1,71 @@
+package io.verdict.server.raft;
+
+/**
+ * A group's configuration. It takes effect when it is appended, and differs from its predecessor by
+ * one voter. Learners are not part of it: they are the leader's target nodes that do not vote yet.
+ *
+ * @param voters at most one per node, sorted by node id
+ * @param rejoiningNodeIds nodes whose former identity was removed and whose new one is still to be
+ *     added; they remain targets if the leader changes in between
+ */
+record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
+  private static final Codec<Payload> CODEC = Codec.of(Payload.class);
+
+  /** The format of a membership entry. The tag is its version. */
+  sealed interface Payload {
+    @Tag(1)
+    record Version1(Membership membership) implements Payload {}
+  }
+
+  Membership {
+    voters = voters.stream().sorted(Comparator.comparingInt(Member::nodeId)).toList();
+  }
+
+  static Membership decode(byte[] payload) {
+    return ((Payload.Version1) CODEC.decode(payload)).membership();
+  }
+
+  byte[] encode() {
+    return CODEC.encode(new Payload.Version1(this));
+  }
+
+  int getMajorityCount() {
+    return voters.size() / 2 + 1;
+  }
+
+  boolean hasMajority(Predicate<Member> condition) {
+    return voters.stream().filter(condition).count() >= getMajorityCount();
+  }
+
+  /** Returns the index of {@code nodeId} in the voters, or -1. */
+  int findVoterIndex(int nodeId) {
+    for (int i = 0; i < voters.size(); i++) {
+      if (voters.get(i).nodeId() == nodeId) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  int[] getNodeIds() {
+    return IntStream.concat(
+            voters.stream().mapToInt(Member::nodeId), rejoiningNodeIds.stream().mapToInt(id -> id))
+        .toArray();
+  }
+
+  Membership addVoter(Member member) {
+    List<Member> newVoters = new ArrayList<>(voters);
+    newVoters.add(member);
+    return new Membership(
+        newVoters, rejoiningNodeIds.stream().filter(id -> id != member.nodeId()).toList());
+  }
+
+  Membership removeVoter(Member member, boolean rejoins) {
+    List<Integer> newRejoiningNodeIds = new ArrayList<>(rejoiningNodeIds);
+    if (rejoins) {
+      newRejoiningNodeIds.add(member.nodeId());
+    }
+    return new Membership(
+        voters.stream().filter(voter -> !voter.equals(member)).toList(), newRejoiningNodeIds);
+  }
+}

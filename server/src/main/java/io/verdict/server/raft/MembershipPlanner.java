@@ -1,0 +1,70 @@
+package io.verdict.server.raft;
+
+/** Chooses the next single-voter change from a membership towards the target nodes. */
+final class MembershipPlanner {
+  private final Membership membership;
+  private final List<Integer> targetIds;
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+
+  private record Node(Member member, boolean reachable, boolean caughtUp) {}
+
+  MembershipPlanner(Membership membership, int[] targetIds) {
+    this.membership = membership;
+    this.targetIds = Arrays.stream(targetIds).boxed().toList();
+  }
+
+  /** Describes the replica that a node currently has. */
+  void addNode(Member member, boolean reachable, boolean caughtUp) {
+    nodes.put(member.nodeId(), new Node(member, reachable, caughtUp));
+  }
+
+  boolean isTargetReached() {
+    return membership.voters().size() == targetIds.size() && areAllTargetsVoters();
+  }
+
+  /** Returns the next membership, or null if none could commit now or a learner still lags. */
+  @Nullable Membership planNextStep() {
+    List<Membership> options = new ArrayList<>();
+    for (int nodeId : targetIds) {
+      Node node = nodes.get(nodeId);
+      if (node != null && node.caughtUp() && !membership.voters().contains(node.member())) {
+        int voterIndex = membership.findVoterIndex(nodeId);
+        if (voterIndex < 0) {
+          options.add(0, membership.addVoter(node.member()));
+        } else {
+          // The former identity can never answer again, so its removal loses no copy.
+          options.add(membership.removeVoter(membership.voters().get(voterIndex), true));
+        }
+      }
+    }
+    if (areAllTargetsVoters()) {
+      membership.voters().stream()
+          .filter(voter -> !targetIds.contains(voter.nodeId()))
+          .sorted(Comparator.comparing(this::isReachable))
+          .forEach(voter -> options.add(membership.removeVoter(voter, false)));
+    }
+    return options.stream()
+        .filter(option -> option.hasMajority(this::isReachable))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean areAllTargetsVoters() {
+    for (int nodeId : targetIds) {
+      Node node = nodes.get(nodeId);
+      boolean isVoter =
+          node == null
+              ? membership.findVoterIndex(nodeId) >= 0
+              : membership.voters().contains(node.member());
+      if (!isVoter) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isReachable(Member member) {
+    Node node = nodes.get(member.nodeId());
+    return node != null && node.reachable() && node.member().equals(member);
+  }
+}

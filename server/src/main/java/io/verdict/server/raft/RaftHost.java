@@ -1,0 +1,284 @@
+package io.verdict.server.raft;
+
+/**
+ * Runs the replicas of one event loop over its log store and connections.
+ *
+ * <p>Work follows traffic. A replica is flushed at the end of an iteration only if it asked to be,
+ * and is polled only while it has unfinished work; an idle partition costs nothing.
+ */
+public final class RaftHost implements ReplicaHost {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final LoopContext context;
+  private final LogStore store;
+  private final PositionWitness witness;
+  private final RaftConfig config;
+  private final CatchUpThrottle throttle;
+  private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
+  private final Int2ObjectHashMap<RaftReplica> replicas = new Int2ObjectHashMap<>();
+  private final List<RaftReplica> electedReplicas = new ArrayList<>();
+  private final Map<Connection, PeerLink> links = new LinkedHashMap<>();
+  private final ArrayDeque<RaftReplica> flushQueue = new ArrayDeque<>();
+  private final ArrayDeque<RaftReplica> pollQueue = new ArrayDeque<>();
+  private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushReplicas;
+  private boolean flushScheduled;
+  private boolean extraPollScheduled;
+  private boolean diskStalled;
+  private long completedSyncNumber = -1;
+  private long electionCount;
+
+  private record SyncWaiter(long syncNumber, RaftReplica replica, Runnable action) {}
+
+  /** Must be called on the context's event loop. */
+  public RaftHost(LoopContext context, LogStore store, PositionWitness witness, RaftConfig config) {
+    this.context = context;
+    this.store = store;
+    this.witness = witness;
+    this.config = config;
+    throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
+    store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
+    store.setSyncListener(this::completeSyncs);
+    context.dispatcher().register(RaftMessage.class, this::handleMessage);
+    context.dispatcher().addOpenListener(this::handleOpen);
+    context.dispatcher().addCloseListener((connection, reason) -> handleClose(connection));
+    context.loop().scheduleRepeating(POLL_INTERVAL_NANOS, this::poll);
+  }
+
+  @Override
+  public int[] getStoredGroupIds() {
+    return store.getLogs().stream().mapToInt(GroupLog::getGroupId).sorted().toArray();
+  }
+
+  @Override
+  public <T extends StateMachine> T openReplica(
+      int groupId, List<ReplicaId> initialVoters, Function<Replica, T> factory) {
+    InvariantViolation.check(!replicas.containsKey(groupId), "Already open: groupId=%d", groupId);
+    GroupLog storage = unopenedLogs.remove(groupId);
+    if (storage == null) {
+      storage = store.createLog(groupId, createInitialSnapshot(initialVoters));
+    }
+    RaftReplica replica = new RaftReplica(this, storage);
+    T stateMachine = factory.apply(replica);
+    replicas.put(groupId, replica);
+    if (!GroupIds.isPartition(groupId)) {
+      electedReplicas.add(replica);
+    }
+    replica.open(stateMachine);
+    return stateMachine;
+  }
+
+  private Snapshot createInitialSnapshot(List<ReplicaId> initialVoters) {
+    long generation =
+        initialVoters.contains(new ReplicaId(getNodeId(), getDirectoryId()))
+            ? Member.FOUNDING_GENERATION
+            : getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+    Membership membership =
+        new Membership(initialVoters.stream().map(Member::createFounder).toList(), List.of());
+    return new Snapshot(0, 0, SnapshotContent.encode(generation, membership, new byte[0]));
+  }
+
+  @Override
+  public void deleteReplica(int groupId) {
+    RaftReplica replica = replicas.remove(groupId);
+    if (replica != null) {
+      electedReplicas.remove(replica);
+      replica.close();
+    }
+    if (replica != null || unopenedLogs.remove(groupId) != null) {
+      store.deleteLog(groupId);
+    }
+  }
+
+  /** Returns the open replica of {@code groupId}, or null. */
+  public @Nullable Replica getReplica(int groupId) {
+    return replicas.get(groupId);
+  }
+
+  /** Returns how many elections the replicas of this loop have won since the node started. */
+  public long getElectionCount() {
+    return electionCount;
+  }
+
+  /**
+   * Injects a fault: every elected leader on this loop stops leading without a handover, and does
+   * not campaign in the election that follows.
+   */
+  public void deposeLeaders() {
+    electedReplicas.forEach(RaftReplica::deposeLeader);
+  }
+
+  private void handleMessage(Connection connection, RaftMessage message) {
+    if (message instanceof GroupMessage groupMessage) {
+      RaftReplica replica = replicas.get(groupMessage.groupId());
+      if (replica != null) {
+        int senderId = requireNonNull(connection.getPeer().node()).nodeId();
+        replica.handleMessage(connection, senderId, groupMessage);
+      } else if (message instanceof Append append) {
+        connection.send(new ReplicaMissing(append.groupId(), append.term()));
+      }
+    } else if (message instanceof Heartbeat heartbeat) {
+      witness.recordPosition(connection, heartbeat.walPosition());
+      boolean stalled = store.getStallNanos() >= config.stallTimeoutNanos() / 2;
+      connection.send(
+          new HeartbeatResponse(store.getSyncedWalPosition(), stalled, store.isDiskFull()));
+    } else if (message instanceof HeartbeatResponse response) {
+      PeerLink link = links.get(connection);
+      if (link != null) {
+        link.handleHeartbeatResponse(response);
+      }
+    }
+  }
+
+  /** Lets the replicas that wait for a connection proceed before the next poll. */
+  private void handleOpen(Connection connection) {
+    if (connection.getPeer().node() != null && !extraPollScheduled) {
+      extraPollScheduled = true;
+      getLoop()
+          .runBeforeFlush(
+              () -> {
+                extraPollScheduled = false;
+                pollReplicas();
+              });
+    }
+  }
+
+  private void handleClose(Connection connection) {
+    PeerLink link = links.remove(connection);
+    if (link != null) {
+      link.handleClose();
+    }
+    for (RaftReplica replica : electedReplicas) {
+      replica.handleConnectionClose(connection);
+    }
+  }
+
+  private void poll() {
+    long nowNanos = getNowNanos();
+    diskStalled = store.getStallNanos() >= config.stallTimeoutNanos();
+    links.values().removeIf(PeerLink::isUnused);
+    for (PeerLink link : List.copyOf(links.values())) {
+      link.poll(nowNanos);
+    }
+    pollReplicas();
+  }
+
+  void pollReplicas() {
+    long nowNanos = getNowNanos();
+    for (int remainingCount = pollQueue.size(); remainingCount > 0; remainingCount--) {
+      RaftReplica replica = pollQueue.remove();
+      replica.pollScheduled = false;
+      if (!replica.isClosed() && replica.poll(nowNanos)) {
+        schedulePoll(replica);
+      }
+    }
+  }
+
+  void schedulePoll(RaftReplica replica) {
+    if (!replica.pollScheduled) {
+      replica.pollScheduled = true;
+      pollQueue.add(replica);
+    }
+  }
+
+  void scheduleFlush(RaftReplica replica) {
+    if (!replica.flushScheduled) {
+      replica.flushScheduled = true;
+      flushQueue.add(replica);
+      if (!flushScheduled) {
+        flushScheduled = true;
+        getLoop().runBeforeFlush(flushTask);
+      }
+    }
+  }
+
+  private void flushReplicas() {
+    while (!flushQueue.isEmpty()) {
+      RaftReplica replica = flushQueue.remove();
+      replica.flushScheduled = false;
+      if (!replica.isClosed()) {
+        replica.flush();
+      }
+    }
+    flushScheduled = false;
+  }
+
+  /** Runs {@code action} once all changes so far are durable, unless the replica is deleted. */
+  void runAfterSync(RaftReplica replica, Runnable action) {
+    long syncNumber = store.requestSync();
+    syncWaiters.add(new SyncWaiter(syncNumber, replica, action));
+    if (syncNumber <= completedSyncNumber) {
+      getLoop().runBeforeFlush(() -> completeSyncs(completedSyncNumber));
+    }
+  }
+
+  private void completeSyncs(long syncNumber) {
+    completedSyncNumber = syncNumber;
+    while (!syncWaiters.isEmpty() && syncWaiters.element().syncNumber() <= syncNumber) {
+      SyncWaiter waiter = syncWaiters.remove();
+      if (!waiter.replica().isClosed()) {
+        waiter.action().run();
+      }
+    }
+  }
+
+  @Nullable Connection getOpenConnection(int nodeId, int groupId) {
+    Connection connection = context.cluster().getConnection(nodeId, groupId);
+    return connection != null && connection.isOpen() ? connection : null;
+  }
+
+  /** Sends {@code message} if a connection is open. The caller resends it if necessary. */
+  void sendToNode(int nodeId, int groupId, RaftMessage message) {
+    Connection connection = getOpenConnection(nodeId, groupId);
+    if (connection != null) {
+      connection.send(message);
+    }
+  }
+
+  @Nullable PeerLink getLink(int nodeId, int groupId) {
+    Connection connection = getOpenConnection(nodeId, groupId);
+    return connection == null
+        ? null
+        : links.computeIfAbsent(connection, key -> new PeerLink(this, key));
+  }
+
+  void recordPosition(Connection connection, long walPosition) {
+    witness.recordPosition(connection, walPosition);
+  }
+
+  void countElection() {
+    electionCount++;
+  }
+
+  boolean isDiskStalled() {
+    return diskStalled;
+  }
+
+  int getNodeId() {
+    return context.identity().nodeId();
+  }
+
+  long getDirectoryId() {
+    return context.identity().directoryId();
+  }
+
+  long getNowNanos() {
+    return context.loop().getActiveNanos();
+  }
+
+  EventLoop getLoop() {
+    return context.loop();
+  }
+
+  LogStore getStore() {
+    return store;
+  }
+
+  RaftConfig getConfig() {
+    return config;
+  }
+
+  CatchUpThrottle getThrottle() {
+    return throttle;
+  }
+}

@@ -1,0 +1,250 @@
+package io.verdict.server.raft;
+
+/** A replica's log with its synced, committed and applied prefixes, and the membership in it. */
+final class ReplicaLog {
+  /** The approximate encoded size of an entry without its payload. */
+  private static final int ENTRY_OVERHEAD_BYTES = 16;
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final GroupLog storage;
+  private final StateMachine stateMachine;
+  private final long generation;
+
+  /** Also the applied index: entries are applied as soon as they are known to be committed. */
+  private long commitIndex;
+
+  private long syncedIndex;
+  private long syncRequestedIndex;
+
+  /** Invalidates the syncs in progress, whose indexes may now hold other entries. */
+  private long truncationCount;
+
+  private Membership committedMembership;
+  private Membership membership;
+
+  /** The index of the latest membership, or any committed index if that one is committed. */
+  private long membershipIndex;
+
+  ReplicaLog(
+      RaftHost host,
+      RaftReplica replica,
+      GroupLog storage,
+      StateMachine stateMachine,
+      Snapshot snapshot) {
+    this.host = host;
+    this.replica = replica;
+    this.storage = storage;
+    this.stateMachine = stateMachine;
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    generation = content.generation();
+    committedMembership = content.membership();
+    membership = committedMembership;
+    commitIndex = snapshot.index();
+    syncedIndex = storage.getLastIndex();
+    syncRequestedIndex = syncedIndex;
+    findLatestMembership();
+    stateMachine.restoreSnapshot(snapshot.index(), content.state());
+  }
+
+  static int getSizeBytes(LogEntry entry) {
+    return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+  }
+
+  static int getSizeBytes(List<LogEntry> entries) {
+    int sizeBytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      sizeBytes += getSizeBytes(entries.get(i));
+    }
+    return sizeBytes;
+  }
+
+  StateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  long getBaseIndex() {
+    return storage.getBaseIndex();
+  }
+
+  long getLastIndex() {
+    return storage.getLastIndex();
+  }
+
+  long getTerm(long index) {
+    return storage.getTerm(index);
+  }
+
+  long getLastTerm() {
+    return storage.getTerm(storage.getLastIndex());
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getSyncedIndex() {
+    return syncedIndex;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  Membership getCommittedMembership() {
+    return committedMembership;
+  }
+
+  boolean isMembershipCommitted() {
+    return membershipIndex <= commitIndex;
+  }
+
+  /** Returns a positive number if this log is more up to date than one with the given end. */
+  int compareToEnd(long lastIndex, long lastTerm) {
+    int order = Long.compare(getLastTerm(), lastTerm);
+    return order != 0 ? order : Long.compare(getLastIndex(), lastIndex);
+  }
+
+  /** Returns whether this log holds an entry of a log that is known to hold all committed ones. */
+  boolean containsEntry(long index, long term) {
+    if (index < storage.getBaseIndex()) {
+      return true;
+    }
+    boolean matches = index <= storage.getLastIndex() && storage.getTerm(index) == term;
+    InvariantViolation.check(
+        matches || index > commitIndex,
+        "Conflict with a committed entry: groupId=%d, index=%d, term=%d, commitIndex=%d",
+        storage.getGroupId(),
+        index,
+        term,
+        commitIndex);
+    return matches;
+  }
+
+  /** Returns up to about {@code maxBytes} of consecutive entries that are in memory, or none. */
+  List<LogEntry> getCachedEntries(long firstIndex, int maxBytes) {
+    long lastIndex = storage.getLastIndex();
+    List<LogEntry> entries = new ArrayList<>();
+    int sizeBytes = 0;
+    for (long index = firstIndex; index <= lastIndex && sizeBytes < maxBytes; index++) {
+      LogEntry entry = storage.getCachedEntry(index);
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      sizeBytes += getSizeBytes(entry);
+    }
+    return entries;
+  }
+
+  long appendEntry(LogEntry entry) {
+    long index = storage.getLastIndex() + 1;
+    storeEntry(index, entry);
+    return index;
+  }
+
+  /** Stores another log's entries after a common entry, truncating at the first conflict. */
+  void mergeEntries(long previousIndex, List<LogEntry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      long index = previousIndex + 1 + i;
+      LogEntry entry = entries.get(i);
+      if (index > storage.getLastIndex()) {
+        storeEntry(index, entry);
+      } else if (!containsEntry(index, entry.term())) {
+        invalidateSyncsAfter(index - 1);
+        storeEntry(index, entry);
+        findLatestMembership();
+      }
+    }
+  }
+
+  private void storeEntry(long index, LogEntry entry) {
+    storage.append(index, entry);
+    if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+      membership = Membership.decode(entry.payload());
+      membershipIndex = index;
+    }
+  }
+
+  private void invalidateSyncsAfter(long index) {
+    truncationCount++;
+    syncedIndex = Math.min(syncedIndex, index);
+    syncRequestedIndex = syncedIndex;
+  }
+
+  private void findLatestMembership() {
+    for (long index = storage.getLastIndex(); index > commitIndex; index--) {
+      LogEntry entry = requireNonNull(storage.getCachedEntry(index));
+      if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+        membership = Membership.decode(entry.payload());
+        membershipIndex = index;
+        return;
+      }
+    }
+    membership = committedMembership;
+    membershipIndex = commitIndex;
+  }
+
+  /** Requests a sync of the entries that no earlier request covers. */
+  void syncEntries() {
+    long lastIndex = storage.getLastIndex();
+    if (lastIndex <= syncRequestedIndex) {
+      return;
+    }
+    syncRequestedIndex = lastIndex;
+    long expectedTruncationCount = truncationCount;
+    host.runAfterSync(
+        replica,
+        () -> {
+          if (truncationCount == expectedTruncationCount) {
+            syncedIndex = lastIndex;
+            replica.onEntriesSynced();
+          }
+        });
+  }
+
+  /** Commits and applies the entries up to {@code index}. */
+  void commitEntries(long index) {
+    while (commitIndex < index && !replica.isClosed()) {
+      long entryIndex = ++commitIndex;
+      LogEntry entry = requireNonNull(storage.getCachedEntry(entryIndex));
+      if (entry.type() == LogEntry.Type.COMMAND) {
+        stateMachine.applyEntry(entryIndex, entry.term(), entry.payload());
+      } else if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+        committedMembership = Membership.decode(entry.payload());
+      }
+      if (!replica.isClosed()) {
+        storage.markApplied(
+            entryIndex, stateMachine.getNextOffset(), stateMachine.getMaxTimestamp());
+        replica.onEntryApplied(entryIndex, entry);
+      }
+    }
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        commitIndex,
+        storage.getTerm(commitIndex),
+        SnapshotContent.encode(generation, committedMembership, stateMachine.createSnapshot()));
+  }
+
+  /** Replaces the log, which must not contain the last entry of another replica's snapshot. */
+  void installSnapshot(Snapshot snapshot) {
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    invalidateSyncsAfter(commitIndex);
+    storage.installSnapshot(
+        new Snapshot(
+            snapshot.index(),
+            snapshot.term(),
+            SnapshotContent.encode(generation, content.membership(), content.state())));
+    commitIndex = snapshot.index();
+    committedMembership = content.membership();
+    findLatestMembership();
+    stateMachine.restoreSnapshot(commitIndex, content.state());
+    syncEntries();
+  }
+}

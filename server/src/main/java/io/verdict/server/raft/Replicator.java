@@ -1,0 +1,325 @@
+package io.verdict.server.raft;
+
+/**
+ * A leader's stream of entries to one follower. While it is probing, it sends empty appends until
+ * the follower accepts one; then it pipelines entries until the next rejection or connection loss.
+ */
+final class Replicator {
+  /** After this time without a response, an empty append detects whether a message was lost. */
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(190);
+
+  private static final long NOT_WAITING = -1;
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final ReplicaLog log;
+  private final Leader leader;
+  private final int nodeId;
+
+  /** For each unacknowledged append, its last index and then its size in bytes. */
+  private final LongArrayQueue inFlightAppends = new LongArrayQueue(8, Long.MIN_VALUE);
+
+  private long inFlightBytes;
+  private @Nullable PeerLink link;
+
+  /** The identity of the latest response, which {@link #matchIndex} belongs to. */
+  private @Nullable Member member;
+
+  private boolean voter;
+
+  /** Whether the follower has answered on the current connection. */
+  private boolean responsive;
+
+  private boolean probing;
+  private boolean reading;
+  private long matchIndex;
+  private long nextIndex;
+  private long sentCommitIndex;
+  private long acknowledgedCommitIndex;
+  private long acknowledgedSequence;
+
+  /** Responses up to this sequence answer appends from before the last rewind. */
+  private long rewindSequence;
+
+  private long waitStartNanos = NOT_WAITING;
+
+  Replicator(RaftHost host, RaftReplica replica, Leader leader, int nodeId, long nextIndex) {
+    this.host = host;
+    this.replica = replica;
+    this.log = replica.getReplicaLog();
+    this.leader = leader;
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+    // A connected follower is usually up to date, so a probe would waste a round trip.
+    probing = !connect();
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  @Nullable Member getMember() {
+    return member;
+  }
+
+  @Nullable PeerLink getLink() {
+    return link;
+  }
+
+  boolean isVoter() {
+    return voter;
+  }
+
+  boolean isInContact() {
+    return responsive && link != null && link.isAlive();
+  }
+
+  boolean isHealthy() {
+    return responsive && !probing && link != null && link.isHealthy();
+  }
+
+  boolean isDiskFull() {
+    return link != null && link.isDiskFull();
+  }
+
+  boolean hasSentAllEntries() {
+    return !probing && nextIndex > log.getLastIndex();
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getAcknowledgedSequence() {
+    return acknowledgedSequence;
+  }
+
+  void updateVoterStatus() {
+    voter = member != null && log.getMembership().voters().contains(member);
+  }
+
+  /**
+   * Sends what the leader has released and the flow control allows.
+   *
+   * @param respondNow whether to send an append in any case, and to have it answered immediately
+   */
+  void sendPending(boolean respondNow) {
+    boolean reconnected = link == null && connect();
+    if (link == null) {
+      return;
+    }
+    boolean sent = false;
+    while (!probing && nextIndex <= leader.getReleasedIndex() && sendCachedEntries(respondNow)) {
+      sent = true;
+    }
+    boolean lacksCommitIndex = !probing && sentCommitIndex < leader.getReleasedCommitIndex();
+    if (!sent && (respondNow || reconnected || lacksCommitIndex)) {
+      sendEmptyAppend();
+    }
+  }
+
+  private boolean connect() {
+    link = host.getLink(nodeId, replica.getGroupId());
+    if (link != null) {
+      link.addReplicator(this);
+    }
+    return link != null;
+  }
+
+  private boolean sendCachedEntries(boolean respondNow) {
+    PeerLink currentLink = requireNonNull(link);
+    if (reading || inFlightBytes >= host.getConfig().maxFollowerInFlightBytes()) {
+      return false;
+    }
+    if (nextIndex <= log.getBaseIndex()) {
+      rewind(log.getBaseIndex());
+      return false;
+    }
+    if (!currentLink.hasCapacity()) {
+      currentLink.waitForCapacity(this);
+      return false;
+    }
+    List<LogEntry> entries = log.getCachedEntries(nextIndex, host.getConfig().maxMessageBytes());
+    if (!entries.isEmpty()) {
+      sendAppend(entries, respondNow, leader.usesDiskReserve());
+    } else if (currentLink.hasCatchUpCapacity()) {
+      reading = true;
+      host.getThrottle().submitRead(this::readFromDisk);
+    }
+    return !entries.isEmpty();
+  }
+
+  private void readFromDisk(IntConsumer onComplete) {
+    if (probing || link == null || !link.hasCatchUpCapacity()) {
+      reading = false;
+      onComplete.accept(0);
+      return;
+    }
+    long firstIndex = nextIndex;
+    replica.getRetentionPin().renew();
+    replica
+        .getLog()
+        .readEntries(
+            firstIndex,
+            host.getConfig().maxMessageBytes(),
+            range -> {
+              reading = false;
+              onComplete.accept(range == null ? 0 : ReplicaLog.getSizeBytes(range.entries()));
+              if (probing || nextIndex != firstIndex) {
+                return;
+              }
+              if (range == null || firstIndex <= log.getBaseIndex()) {
+                rewind(firstIndex - 1);
+              } else {
+                sendAppend(range.entries(), false, replica.getGroupId() == GroupIds.METADATA);
+                sendPending(false);
+              }
+            });
+  }
+
+  private void sendEmptyAppend() {
+    if (nextIndex <= log.getBaseIndex()) {
+      rewind(log.getBaseIndex());
+    }
+    sendAppend(List.of(), true, leader.usesDiskReserve());
+  }
+
+  private void sendAppend(List<LogEntry> entries, boolean respondNow, boolean usesReserve) {
+    PeerLink currentLink = requireNonNull(link);
+    long previousIndex = nextIndex - 1;
+    sentCommitIndex = log.getCommitIndex();
+    currentLink
+        .getConnection()
+        .send(
+            new Append(
+                replica.getGroupId(),
+                replica.getTerm(),
+                leader.allocateSequence(),
+                previousIndex,
+                log.getTerm(previousIndex),
+                sentCommitIndex,
+                respondNow,
+                previousIndex == log.getBaseIndex(),
+                usesReserve,
+                entries));
+    if (!entries.isEmpty()) {
+      int sizeBytes = ReplicaLog.getSizeBytes(entries);
+      nextIndex += entries.size();
+      inFlightAppends.addLong(nextIndex - 1);
+      inFlightAppends.addLong(sizeBytes);
+      inFlightBytes += sizeBytes;
+      currentLink.addInFlightBytes(sizeBytes);
+    }
+  }
+
+  void handleResponse(Connection connection, AppendResponse response) {
+    PeerLink currentLink = link;
+    if (currentLink == null || !currentLink.getConnection().equals(connection)) {
+      return;
+    }
+    currentLink.recordResponse(response.walPosition());
+    if (!responsive || member == null || member.generation() != response.generation()) {
+      setMember(Member.createFromPeer(connection, response.generation()));
+    }
+    InvariantViolation.check(
+        response.matchIndex() <= log.getLastIndex(),
+        "Follower is ahead of its leader: groupId=%d, nodeId=%d, matchIndex=%d, lastIndex=%d",
+        replica.getGroupId(),
+        nodeId,
+        response.matchIndex(),
+        log.getLastIndex());
+    responsive = true;
+    acknowledgedSequence = Math.max(acknowledgedSequence, response.sequence());
+    acknowledgedCommitIndex = response.commitIndex();
+    matchIndex = Math.max(matchIndex, response.matchIndex());
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    releaseAppendsThrough(matchIndex);
+    if (response.sequence() > rewindSequence) {
+      handleStatus(response);
+    }
+    currentLink.resumeBlockedReplicators();
+  }
+
+  private void handleStatus(AppendResponse response) {
+    if (response.status() == AppendStatus.ACCEPTED) {
+      probing = false;
+      waitStartNanos = NOT_WAITING;
+      if (nextIndex <= leader.getReleasedIndex()) {
+        sendPending(false);
+      }
+      return;
+    }
+    long previousNextIndex = nextIndex;
+    rewind(Math.max(response.retryIndex(), log.getBaseIndex()));
+    // Otherwise the follower is busy or is downloading a snapshot, and the next poll retries.
+    if (response.status() == AppendStatus.MISMATCH && nextIndex < previousNextIndex) {
+      sendEmptyAppend();
+    }
+  }
+
+  private void setMember(Member newMember) {
+    if (!newMember.equals(member)) {
+      member = newMember;
+      matchIndex = 0;
+      updateVoterStatus();
+      leader.onFollowerIdentityChange();
+    }
+  }
+
+  void handleReplicaMissing() {
+    responsive = false;
+    rewind(nextIndex - 1);
+  }
+
+  void handleConnectionLoss() {
+    close();
+    host.schedulePoll(replica);
+  }
+
+  /** Detaches from the connection. Only a later {@link #sendPending} connects again. */
+  void close() {
+    rewind(nextIndex - 1);
+    responsive = false;
+    if (link != null) {
+      link.removeReplicator(this);
+      link = null;
+    }
+  }
+
+  private void rewind(long previousIndex) {
+    probing = true;
+    nextIndex = Math.max(previousIndex, matchIndex) + 1;
+    rewindSequence = leader.getSequence();
+    releaseAppendsThrough(Long.MAX_VALUE);
+  }
+
+  private void releaseAppendsThrough(long index) {
+    while (!inFlightAppends.isEmpty() && inFlightAppends.peekLong() <= index) {
+      inFlightAppends.pollLong();
+      long sizeBytes = inFlightAppends.pollLong();
+      inFlightBytes -= sizeBytes;
+      requireNonNull(link).addInFlightBytes(-sizeBytes);
+    }
+  }
+
+  /** Reconnects and retries. Returns whether the follower still lacks something. */
+  boolean poll(long nowNanos) {
+    if (responsive
+        && !probing
+        && matchIndex >= leader.getReleasedIndex()
+        && acknowledgedCommitIndex >= leader.getReleasedCommitIndex()) {
+      waitStartNanos = NOT_WAITING;
+      return false;
+    }
+    if (waitStartNanos == NOT_WAITING) {
+      waitStartNanos = nowNanos;
+    }
+    boolean retry =
+        nowNanos - waitStartNanos >= RETRY_DELAY_NANOS && link != null && link.isAlive();
+    if (retry) {
+      waitStartNanos = nowNanos;
+    }
+    sendPending(retry);
+    return true;
+  }
+}

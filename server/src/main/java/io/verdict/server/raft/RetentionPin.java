@@ -1,0 +1,88 @@
+package io.verdict.server.raft;
+
+/**
+ * The state machine's view of its log. It postpones the deletion of segments while another replica
+ * catches up from them, unless the disk is full.
+ */
+final class RetentionPin implements LogReader {
+  private static final long DURATION_NANOS = SECONDS.toNanos(5);
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final LogReader storage;
+  private boolean pinned;
+  private long expiryNanos;
+  private long postponedDeletionIndex = -1;
+
+  RetentionPin(RaftHost host, RaftReplica replica, LogReader storage) {
+    this.host = host;
+    this.replica = replica;
+    this.storage = storage;
+  }
+
+  void renew() {
+    pinned = true;
+    expiryNanos = host.getNowNanos() + DURATION_NANOS;
+    host.schedulePoll(replica);
+  }
+
+  /** Returns whether the log is still pinned. */
+  boolean poll(long nowNanos) {
+    pinned &= nowNanos < expiryNanos;
+    if (postponedDeletionIndex >= 0) {
+      deleteSegmentsThrough(postponedDeletionIndex);
+    }
+    return pinned;
+  }
+
+  @Override
+  public void deleteSegmentsThrough(long index) {
+    postponedDeletionIndex = Math.max(postponedDeletionIndex, index);
+    if (!pinned || host.getStore().isDiskFull()) {
+      storage.deleteSegmentsThrough(postponedDeletionIndex);
+      postponedDeletionIndex = -1;
+    }
+  }
+
+  @Override
+  public long getBaseIndex() {
+    return storage.getBaseIndex();
+  }
+
+  @Override
+  public @Nullable LogEntry getCachedEntry(long index) {
+    return storage.getCachedEntry(index);
+  }
+
+  @Override
+  public void readEntries(long firstIndex, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    storage.readEntries(firstIndex, maxBytes, callback);
+  }
+
+  @Override
+  public void readEntriesFromOffset(
+      long offset, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    storage.readEntriesFromOffset(offset, maxBytes, callback);
+  }
+
+  @Override
+  public void readEntriesFromTimestamp(
+      long timestamp, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    storage.readEntriesFromTimestamp(timestamp, maxBytes, callback);
+  }
+
+  @Override
+  public List<Segment> getSegments() {
+    return storage.getSegments();
+  }
+
+  @Override
+  public void readSegmentSnapshot(long baseIndex, Consumer<@Nullable Snapshot> callback) {
+    storage.readSegmentSnapshot(baseIndex, callback);
+  }
+
+  @Override
+  public void rollSegment() {
+    storage.rollSegment();
+  }
+}

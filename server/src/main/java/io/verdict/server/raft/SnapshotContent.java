@@ -1,0 +1,25 @@
+package io.verdict.server.raft;
+
+/** The format of {@link Snapshot#data}. The tag is its version. */
+sealed interface SnapshotContent {
+  Codec<SnapshotContent> CODEC = Codec.of(SnapshotContent.class);
+
+  /** Returns the generation of the replica that stores the snapshot. */
+  long generation();
+
+  Membership membership();
+
+  byte[] state();
+
+  static SnapshotContent decode(Snapshot snapshot) {
+    return CODEC.decode(snapshot.data());
+  }
+
+  static byte[] encode(long generation, Membership membership, byte[] state) {
+    return CODEC.encode(new Version1(generation, membership, state));
+  }
+
+  @Tag(1)
+  record Version1(long generation, Membership membership, byte[] state)
+      implements SnapshotContent {}
+}

@@ -1,0 +1,185 @@
+package io.verdict.server.raft;
+
+/**
+ * An appointee's work before it may lead: fencing the other replicas and adopting the best log.
+ *
+ * <p>It ends under the condition that wins a Raft election. A majority of the latest membership in
+ * the appointee's log has synced the term, and none of that majority has a more up-to-date log. The
+ * condition is evaluated again after each adoption, which may have changed the membership.
+ */
+final class Takeover {
+  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(400);
+  private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final ReplicaLog log;
+  private final Map<Integer, PeerState> peers = new TreeMap<>();
+  private boolean termSynced;
+  private @Nullable PeerState fetchSource;
+  private long fetchDeadlineNanos;
+
+  /** What is known about the replica on another node. */
+  private static final class PeerState {
+    final int nodeId;
+    @Nullable Connection fenceConnection;
+    long retryNanos;
+    long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+    /** Null until the replica is fenced. */
+    @Nullable Member member;
+
+    long lastIndex;
+    long lastTerm;
+
+    /** The first index to fetch; 0 before the first fetch. */
+    long nextIndex;
+
+    /** Whether its log conflicts with a committed entry, although it ends in a later term. */
+    boolean diverged;
+
+    PeerState(int nodeId) {
+      this.nodeId = nodeId;
+    }
+  }
+
+  Takeover(RaftHost host, RaftReplica replica) {
+    this.host = host;
+    this.replica = replica;
+    log = replica.getReplicaLog();
+  }
+
+  void onTermSynced() {
+    termSynced = true;
+    advance();
+  }
+
+  void poll(long nowNanos) {
+    if (fetchSource != null && nowNanos >= fetchDeadlineNanos) {
+      // The source may have failed. It is fenced again, and meanwhile another one can be chosen.
+      fetchSource.member = null;
+      fetchSource = null;
+    }
+    advance();
+  }
+
+  void advance() {
+    if (termSynced && log.getMembership().hasMajority(this::isFencedAndCovered)) {
+      replica.becomeLeader();
+      return;
+    }
+    sendFences();
+    if (fetchSource == null && !host.getStore().isBacklogged()) {
+      PeerState source = findBestSource();
+      if (source != null && !replica.isDownloadingSnapshot()) {
+        fetchEntries(source);
+      }
+    }
+  }
+
+  private boolean isFencedAndCovered(Member voter) {
+    PeerState peer = peers.get(voter.nodeId());
+    return voter.equals(replica.getMember())
+        || (peer != null
+            && voter.equals(peer.member)
+            && log.compareToEnd(peer.lastIndex, peer.lastTerm) >= 0);
+  }
+
+  /** Target nodes are fenced too, since they hold the later memberships that this log may lack. */
+  private void sendFences() {
+    long nowNanos = host.getNowNanos();
+    for (int nodeId : replica.getPeerIds()) {
+      PeerState peer = peers.computeIfAbsent(nodeId, PeerState::new);
+      Connection connection = host.getOpenConnection(nodeId, replica.getGroupId());
+      if (connection == null) {
+        continue;
+      }
+      // After a reconnect the node may have another identity.
+      if (!connection.equals(peer.fenceConnection)) {
+        peer.fenceConnection = connection;
+        peer.member = null;
+        peer.retryNanos = nowNanos;
+      }
+      if (peer.member == null && nowNanos >= peer.retryNanos) {
+        peer.retryNanos = nowNanos + peer.retryDelayNanos;
+        peer.retryDelayNanos = Math.min(2 * peer.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+        connection.send(new Fence(replica.getGroupId(), replica.getTerm()));
+      }
+    }
+  }
+
+  void handleFenceResponse(Connection connection, int nodeId, FenceResponse response) {
+    host.recordPosition(connection, response.walPosition());
+    PeerState peer = peers.get(nodeId);
+    if (peer != null && connection.equals(peer.fenceConnection)) {
+      peer.member = Member.createFromPeer(connection, response.generation());
+      peer.lastIndex = response.lastIndex();
+      peer.lastTerm = response.lastTerm();
+      advance();
+    }
+  }
+
+  private @Nullable PeerState findBestSource() {
+    return peers.values().stream()
+        .filter(peer -> peer.member != null && !peer.diverged)
+        .filter(peer -> peer.lastIndex > log.getCommitIndex())
+        .filter(peer -> log.compareToEnd(peer.lastIndex, peer.lastTerm) < 0)
+        .max(
+            Comparator.<PeerState>comparingLong(peer -> peer.lastTerm)
+                .thenComparingLong(peer -> peer.lastIndex))
+        .orElse(null);
+  }
+
+  private void fetchEntries(PeerState source) {
+    long expectedIndex = source.nextIndex == 0 ? log.getLastIndex() + 1 : source.nextIndex;
+    source.nextIndex =
+        Math.max(log.getCommitIndex() + 1, Math.min(expectedIndex, source.lastIndex));
+    fetchSource = source;
+    fetchDeadlineNanos = host.getNowNanos() + FETCH_TIMEOUT_NANOS;
+    host.sendToNode(
+        source.nodeId,
+        replica.getGroupId(),
+        new FetchEntries(replica.getGroupId(), replica.getTerm(), source.nextIndex));
+  }
+
+  void handleEntries(int nodeId, FetchedEntries response) {
+    PeerState source = peers.get(nodeId);
+    if (source == null || response.previousIndex() != source.nextIndex - 1) {
+      return;
+    }
+    if (source.equals(fetchSource)) {
+      fetchSource = null;
+    }
+    // Entries may be truncated only in favor of a log that is more up to date at this moment.
+    if (log.compareToEnd(response.lastIndex(), response.lastTerm()) < 0
+        && response.previousIndex() < response.lastIndex()) {
+      adoptEntries(source, response);
+    } else {
+      source.member = null;
+    }
+    if (!replica.isClosed()) {
+      advance();
+    }
+  }
+
+  private void adoptEntries(PeerState source, FetchedEntries response) {
+    long previousIndex = response.previousIndex();
+    if (previousIndex < log.getCommitIndex()) {
+      return;
+    }
+    if (response.entries().isEmpty()) {
+      replica.downloadSnapshot(source.nodeId);
+    } else if (previousIndex <= log.getLastIndex()
+        && log.getTerm(previousIndex) == response.previousTerm()) {
+      long lastIndex = previousIndex + response.entries().size();
+      source.nextIndex = lastIndex + 1;
+      log.mergeEntries(previousIndex, response.entries());
+      log.syncEntries();
+      log.commitEntries(Math.min(response.commitIndex(), lastIndex));
+    } else {
+      source.diverged = previousIndex == log.getCommitIndex();
+      source.nextIndex = log.getCommitIndex() + 1;
+    }
+  }
+}
