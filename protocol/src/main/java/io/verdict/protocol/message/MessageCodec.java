@@ -9,6 +9,8 @@ public final class MessageCodec {
       Codec.ofFamilies(
           Message.class,
           Map.of(
+              0,
+              RaftMessage.class,
               1,
               NodeMessage.class,
               2,

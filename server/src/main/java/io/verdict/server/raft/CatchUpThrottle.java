@@ -1,5 +1,11 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.net.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.IntConsumer;
+
 /**
  * Runs the disk reads that serve other replicas one at a time, in order and at a limited rate. Each
  * caller bounds its own number of queued reads.

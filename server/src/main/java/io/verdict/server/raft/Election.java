@@ -1,5 +1,19 @@
 package io.verdict.server.raft;
 
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.message.RaftMessage.Resign;
+import io.verdict.protocol.message.RaftMessage.Vote;
+import io.verdict.protocol.message.RaftMessage.VoteResponse;
+import io.verdict.protocol.net.Connection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Decides when a replica of an elected group campaigns, how it votes, and when it stops leading.
  *
@@ -16,7 +30,9 @@ final class Election {
   /** How long the other nodes of a new group wait for the preferred one to start. */
   private static final long FOUNDING_DELAY_NANOS = SECONDS.toNanos(3);
 
-  /** How often per term a node postpones its campaign for another; that one may be unable to win. */
+  /**
+   * How often per term a node postpones its campaign for another; that one may be unable to win.
+   */
   private static final int MAX_POSTPONEMENT_COUNT = 4;
 
   private static final int MAX_BACKOFF_FACTOR = 4;

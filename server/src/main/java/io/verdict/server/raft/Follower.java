@@ -1,5 +1,12 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.AppendResponse;
+import io.verdict.protocol.message.RaftMessage.AppendStatus;
+import io.verdict.protocol.net.Connection;
+import java.util.List;
+
 /** A replica's role as the follower of one term's leader. */
 final class Follower {
   private final RaftHost host;
@@ -45,8 +52,7 @@ final class Follower {
       return;
     }
     replica.cancelSnapshotDownload();
-    LogStore store = host.getStore();
-    boolean busy = store.isBacklogged() || (store.isDiskFull() && !append.usesReserve());
+    boolean busy = log.isBacklogged() || (host.getStore().isDiskFull() && !append.usesReserve());
     List<LogEntry> entries = busy ? List.of() : append.entries();
     log.mergeEntries(previousIndex, entries);
     matchIndex = Math.max(matchIndex, previousIndex + entries.size());
@@ -65,7 +71,9 @@ final class Follower {
     }
   }
 
-  /** Skips the conflicting entry's whole term, so that a probe is needed per term, not per entry. */
+  /**
+   * Skips the conflicting entry's whole term, so that a probe is needed per term, not per entry.
+   */
   private long findRetryIndex(long rejectedIndex) {
     if (rejectedIndex > log.getLastIndex()) {
       return log.getLastIndex();

@@ -1,5 +1,19 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.RaftMessage.AppendResponse;
+import io.verdict.protocol.net.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** A replica's role as the leader of one term, whether it was elected or appointed. */
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
@@ -228,8 +242,7 @@ final class Leader {
       return ErrorCode.DISK_FULL;
     }
     boolean overloaded =
-        uncommittedBytes >= host.getConfig().maxUncommittedBytes()
-            || host.getStore().isBacklogged();
+        uncommittedBytes >= host.getConfig().maxUncommittedBytes() || log.isBacklogged();
     return overloaded ? ErrorCode.OVERLOADED : ErrorCode.NONE;
   }
 

@@ -1,5 +1,21 @@
 package io.verdict.server.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
+import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
+import io.verdict.protocol.net.Connection;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /** Answers other replicas' requests for entries and snapshots. They resend unanswered ones. */
 final class LogExporter {
   private static final int MAX_PENDING_READ_COUNT = 8;

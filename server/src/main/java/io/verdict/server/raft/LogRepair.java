@@ -1,5 +1,16 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.RaftMessage.FetchEntries;
+import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Replaces corrupt ranges of committed entries, asking the other replicas in turn. */
 final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
@@ -29,7 +40,8 @@ final class LogRepair {
   }
 
   void addRange(long firstIndex, long lastIndex) {
-    if (ranges.stream().noneMatch(r -> r.firstIndex() == firstIndex && r.lastIndex() == lastIndex)) {
+    if (ranges.stream()
+        .noneMatch(r -> r.firstIndex() == firstIndex && r.lastIndex() == lastIndex)) {
       ranges.add(new Range(firstIndex, lastIndex, new ArrayList<>()));
     }
   }

@@ -1,5 +1,11 @@
 package io.verdict.server.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.NodeIdentity;
+
 /**
  * The identity under which a replica votes and acknowledges. Every way to lose a log changes it, so
  * a replica never answers for promises that it has forgotten.

@@ -1,5 +1,13 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.Tag;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
 /**
  * A group's configuration. It takes effect when it is appended, and differs from its predecessor by
  * one voter. Learners are not part of it: they are the leader's target nodes that do not vote yet.

@@ -1,5 +1,13 @@
 package io.verdict.server.raft;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Chooses the next single-voter change from a membership towards the target nodes. */
 final class MembershipPlanner {
   private final Membership membership;

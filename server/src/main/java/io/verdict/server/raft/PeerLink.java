@@ -1,5 +1,15 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.message.RaftMessage.Heartbeat;
+import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
+import io.verdict.protocol.net.Connection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /** The liveness and flow control of one connection, shared by all groups that replicate over it. */
 final class PeerLink {
   private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(190);

@@ -1,5 +1,8 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Timeouts and limits of replication. Timeouts are measured in time that excludes own pauses.
  *
@@ -7,7 +10,8 @@ package io.verdict.server.raft;
  * @param contactTimeoutNanos how long a follower may be silent and still count towards a quorum
  * @param stallTimeoutNanos how long a leader's disk, or its commit index, may make no progress
  * @param rebalanceDelayNanos how long a node must be healthy before leadership returns to it
- * @param maxMessageBytes the size of a batch of entries or a snapshot chunk; one entry may exceed it
+ * @param maxMessageBytes the size of a batch of entries or a snapshot chunk; one entry may exceed
+ *     it
  * @param maxFollowerInFlightBytes the limit of unacknowledged entries per group and follower
  * @param maxConnectionInFlightBytes the limit of unacknowledged entries per connection
  * @param maxUncommittedBytes the size of a leader's uncommitted entries at which it refuses work

@@ -1,5 +1,30 @@
 package io.verdict.server.raft;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.Heartbeat;
+import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
+import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the replicas of one event loop over its log store and connections.
  *
@@ -90,7 +115,7 @@ public final class RaftHost implements ReplicaHost {
     }
   }
 
-  /** Returns the open replica of {@code groupId}, or null. */
+  @Override
   public @Nullable Replica getReplica(int groupId) {
     return replicas.get(groupId);
   }

@@ -1,5 +1,34 @@
 package io.verdict.server.raft;
 
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.AppendResponse;
+import io.verdict.protocol.message.RaftMessage.Fence;
+import io.verdict.protocol.message.RaftMessage.FenceResponse;
+import io.verdict.protocol.message.RaftMessage.FetchEntries;
+import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
+import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.NewerTerm;
+import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
+import io.verdict.protocol.message.RaftMessage.Resign;
+import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
+import io.verdict.protocol.message.RaftMessage.Vote;
+import io.verdict.protocol.message.RaftMessage.VoteResponse;
+import io.verdict.protocol.net.Connection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One replica: its term, and the role that it has in that term. At most one of {@link Leader},
  * {@link Follower} and {@link Takeover} exists, and each ends with its term.
@@ -445,7 +474,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public long appendEntryLazily(byte[] payload) {
-    InvariantViolation.check(serving, "Append on a replica that does not lead: groupId=%d", groupId);
+    InvariantViolation.check(
+        serving, "Append on a replica that does not lead: groupId=%d", groupId);
     return requireNonNull(leader).appendEntry(LogEntry.Type.COMMAND, payload);
   }
 

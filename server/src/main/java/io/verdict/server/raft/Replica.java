@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** This node's member of one Raft group. It is confined to its event loop. */
+/**
+ * This node's member of one Raft group. It is confined to its event loop. Appointments and
+ * transfers take effect at the end of the iteration.
+ */
 public interface Replica {
   int getGroupId();
 
@@ -18,7 +21,10 @@ public interface Replica {
   /** Returns whether this replica leads and has applied an entry of its own term. */
   boolean isLeader();
 
-  /** Returns whether this leader has recently heard from a majority. */
+  /**
+   * Returns whether this replica leads, is in contact with a majority, and is able to commit. It is
+   * also false for an appointed leader whose disk stays stalled.
+   */
   boolean hasQuorum();
 
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
@@ -36,7 +42,8 @@ public interface Replica {
 
   /**
    * Reports true once a majority has confirmed, after this call, that this replica still leads, and
-   * everything committed before the call is applied. Reports false if leadership is lost first.
+   * everything committed before the call is applied. Reports false if leadership or contact with a
+   * majority is lost first.
    */
   void confirmLeadership(Consumer<Boolean> callback);
 

@@ -3,6 +3,7 @@ package io.verdict.server.raft;
 import io.verdict.protocol.log.ReplicaId;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas of one event loop. Partitions have appointed leaders, and the other groups elect
@@ -16,12 +17,15 @@ public interface ReplicaHost {
    * Opens a group's replica, and creates it if it is not stored.
    *
    * @param initialVoters for a new replica, the group's founding membership. A replica that is not
-   *     in it starts empty, and neither votes nor is fenced until it has caught up
+   *     in it starts empty, and counts towards no majority until a leader has made it a voter
    * @param factory creates the state machine, which must not use the replica in its constructor
    */
   <T extends StateMachine> T openReplica(
       int groupId, List<ReplicaId> initialVoters, Function<Replica, T> factory);
 
-  /** Closes a replica and deletes its log. */
+  /** Returns the open replica of {@code groupId}, or null. */
+  @Nullable Replica getReplica(int groupId);
+
+  /** Closes a replica and deletes its log. Its state machine is not called again. */
   void deleteReplica(int groupId);
 }

@@ -1,5 +1,12 @@
 package io.verdict.server.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A replica's log with its synced, committed and applied prefixes, and the membership in it. */
 final class ReplicaLog {
   /** The approximate encoded size of an entry without its payload. */
@@ -97,6 +104,12 @@ final class ReplicaLog {
 
   Membership getCommittedMembership() {
     return committedMembership;
+  }
+
+  boolean isBacklogged() {
+    StateMachine.ExternalState externalState = stateMachine.getExternalState();
+    return host.getStore().isBacklogged()
+        || (externalState != null && externalState.isBacklogged());
   }
 
   boolean isMembershipCommitted() {

@@ -1,5 +1,20 @@
 package io.verdict.server.raft;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.AppendResponse;
+import io.verdict.protocol.message.RaftMessage.AppendStatus;
+import io.verdict.protocol.net.Connection;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A leader's stream of entries to one follower. While it is probing, it sends empty appends until
  * the follower accepts one; then it pipelines entries until the next rejection or connection loss.

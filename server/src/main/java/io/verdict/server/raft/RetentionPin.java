@@ -1,5 +1,12 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.log.LogEntry;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The state machine's view of its log. It postpones the deletion of segments while another replica
  * catches up from them, unless the disk is full.

@@ -1,5 +1,8 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.Tag;
+
 /** The format of {@link Snapshot#data}. The tag is its version. */
 sealed interface SnapshotContent {
   Codec<SnapshotContent> CODEC = Codec.of(SnapshotContent.class);

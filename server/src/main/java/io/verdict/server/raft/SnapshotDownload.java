@@ -1,5 +1,16 @@
 package io.verdict.server.raft;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
+import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
+import java.io.ByteArrayOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Pulls another replica's oldest snapshot and its external state, one chunk at a time. Both hold
  * only committed data, so the download is independent of terms and survives leader changes.

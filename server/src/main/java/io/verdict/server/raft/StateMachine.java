@@ -49,6 +49,11 @@ public interface StateMachine {
 
     /** Merges another replica's chunk. */
     void writeChunk(byte[] data, Runnable onWritten);
+
+    /** Returns whether so many writes are waiting that a follower must refuse new entries. */
+    default boolean isBacklogged() {
+      return false;
+    }
   }
 
   /** A part of the external state; {@code nextCursor} is null for the last. */

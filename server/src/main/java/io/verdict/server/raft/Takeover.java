@@ -1,5 +1,17 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.message.RaftMessage.Fence;
+import io.verdict.protocol.message.RaftMessage.FenceResponse;
+import io.verdict.protocol.message.RaftMessage.FetchEntries;
+import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import io.verdict.protocol.net.Connection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An appointee's work before it may lead: fencing the other replicas and adopting the best log.
  *
