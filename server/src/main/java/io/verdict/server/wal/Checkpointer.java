@@ -1,0 +1,185 @@
+package io.verdict.server.wal;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.runtime.Disk;
+import io.verdict.server.runtime.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs checkpoints, one at a time: every loop captures its logs, the segments that they refer to
+ * are written and synced, the checkpoint file is replaced, and then the files that it makes
+ * unnecessary are freed. None of this runs on the WAL's worker.
+ */
+final class Checkpointer {
+  private final Disk disk;
+  private final Worker worker;
+  private final EventLoop loop;
+  private final WalWriter walWriter;
+  private final WalFilePool filePool;
+  private final SegmentStore segmentStore;
+  private final List<LoopLogStore> stores;
+  private final StorageConfig config;
+  private final AtomicLong checkpointCount = new AtomicLong();
+  private final AtomicLong checkpointNanos = new AtomicLong();
+
+  private volatile boolean stateChanged;
+  private volatile boolean segmentDeleted;
+  private volatile long durableStartPosition;
+
+  /** The synced WAL position that starts the next checkpoint; unreachable while one runs. */
+  private volatile long triggerPosition;
+
+  // Confined to the loop.
+  private boolean running;
+  private long lastStartNanos;
+
+  Checkpointer(
+      Disk disk,
+      Worker worker,
+      EventLoop loop,
+      WalWriter walWriter,
+      WalFilePool filePool,
+      SegmentStore segmentStore,
+      List<LoopLogStore> stores,
+      StorageConfig config,
+      long startPosition) {
+    this.disk = disk;
+    this.worker = worker;
+    this.loop = loop;
+    this.walWriter = walWriter;
+    this.filePool = filePool;
+    this.segmentStore = segmentStore;
+    this.stores = stores;
+    this.config = config;
+    this.durableStartPosition = startPosition;
+    this.triggerPosition = startPosition + config.checkpointBytes();
+    this.lastStartNanos = loop.getMonotonicNanos();
+  }
+
+  long getCheckpointCount() {
+    return checkpointCount.get();
+  }
+
+  long getCheckpointNanos() {
+    return checkpointNanos.get();
+  }
+
+  long getUncheckpointedBytes() {
+    return walWriter.getQueuedPosition() - durableStartPosition;
+  }
+
+  /** Returns whether further growth of the WAL would risk that recovery exhausts the heap. */
+  boolean isBacklogged() {
+    return getUncheckpointedBytes() > 3 * config.checkpointBytes();
+  }
+
+  void onStateChanged() {
+    stateChanged = true;
+  }
+
+  void onSegmentDeleted() {
+    segmentDeleted = true;
+  }
+
+  void onWalGrown() {
+    if (isTriggerReached()) {
+      loop.execute(() -> startIfDue(/* diskFull= */ false));
+    }
+  }
+
+  /** Starts a checkpoint if one is due. It must be called on the loop. */
+  void startIfDue(boolean diskFull) {
+    if (running) {
+      return;
+    }
+    long elapsedNanos = loop.getMonotonicNanos() - lastStartNanos;
+    boolean intervalElapsed = elapsedNanos >= config.checkpointInterval().toNanos();
+    if (isTriggerReached()
+        || (intervalElapsed && (stateChanged || segmentDeleted))
+        || (diskFull && segmentDeleted)) {
+      startCheckpoint();
+    }
+  }
+
+  private boolean isTriggerReached() {
+    return walWriter.getSyncedLocation().position() >= triggerPosition;
+  }
+
+  private void startCheckpoint() {
+    running = true;
+    triggerPosition = Long.MAX_VALUE;
+    stateChanged = false;
+    segmentDeleted = false;
+    lastStartNanos = loop.getMonotonicNanos();
+    WalWriter.Location start = walWriter.getSyncedLocation();
+    List<CheckpointCapture.Result> results = new ArrayList<>();
+    for (LoopLogStore store : stores) {
+      store.startCapture(result -> loop.execute(() -> onCaptured(start, results, result)));
+    }
+  }
+
+  private void onCaptured(
+      WalWriter.Location start,
+      List<CheckpointCapture.Result> results,
+      CheckpointCapture.Result result) {
+    results.add(result);
+    if (results.size() < stores.size()) {
+      return;
+    }
+    List<GroupState> groups = new ArrayList<>();
+    List<String> deletedPaths = new ArrayList<>();
+    long endPosition = start.position();
+    for (CheckpointCapture.Result loopResult : results) {
+      groups.addAll(loopResult.groups());
+      deletedPaths.addAll(loopResult.deletedSegmentPaths());
+      endPosition = Math.max(endPosition, loopResult.endPosition());
+    }
+    Checkpoint checkpoint =
+        new Checkpoint(start, endPosition, segmentStore.allocateSegmentId(), groups);
+    segmentStore.takeUnsyncedPaths(paths -> submitCheckpoint(checkpoint, paths, deletedPaths));
+  }
+
+  private void submitCheckpoint(
+      Checkpoint checkpoint, Set<String> unsyncedPaths, List<String> deletedPaths) {
+    deletedPaths.forEach(unsyncedPaths::remove);
+    // One file at a time, so that a WAL fsync never queues behind more than one of them.
+    for (String path : unsyncedPaths) {
+      worker.submit(
+          () -> {
+            try (Disk.File file = disk.openFile(path)) {
+              file.sync();
+            }
+          });
+    }
+    if (!unsyncedPaths.isEmpty()) {
+      worker.submit(
+          () -> {
+            disk.syncDirectory(SegmentInfo.DIRECTORY);
+            disk.syncDirectory("");
+          });
+    }
+    worker.submit(
+        () -> {
+          checkpoint.writeTo(disk);
+          filePool.releaseFilesBefore(checkpoint.start().generation());
+          // A read that opened a deleted file would create it again.
+          segmentStore.runAfterQueuedReads(
+              () -> deletedPaths.forEach(path -> worker.submit(() -> disk.delete(path))));
+          loop.execute(() -> onDurable(checkpoint.start().position()));
+        });
+  }
+
+  private void onDurable(long startPosition) {
+    running = false;
+    durableStartPosition = startPosition;
+    checkpointCount.incrementAndGet();
+    checkpointNanos.addAndGet(loop.getMonotonicNanos() - lastStartNanos);
+    // The jitter keeps nodes with equal traffic from checkpointing at the same time.
+    long jitterBytes = loop.getRandom().nextLong(config.checkpointBytes() / 3 + 1);
+    triggerPosition = startPosition + config.checkpointBytes() - jitterBytes;
+    onWalGrown();
+  }
+}

@@ -1,0 +1,189 @@
+package io.verdict.server.wal;
+
+import static io.verdict.protocol.InvariantViolation.check;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.raft.GroupLog;
+import io.verdict.server.raft.LogStore;
+import io.verdict.server.raft.Snapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's logs. It hands their changes to the WAL writer at most once per iteration. */
+final class LoopLogStore implements LogStore {
+  private record PendingSync(long syncNumber, long endPosition, long startNanos) {}
+
+  private final NodeStorage storage;
+  private final EventLoop loop;
+  private final WalWriter walWriter;
+  private final SegmentStore segmentStore;
+  private final Checkpointer checkpointer;
+  private final StorageConfig config;
+  private final CacheBudget budget;
+  private final SortedMap<Integer, StoredLog> logs = new TreeMap<>();
+  private final Queue<PendingSync> pendingSyncs = new ArrayDeque<>();
+  private final Runnable iterationEndTask = this::endIteration;
+  private final LongConsumer walListener;
+
+  private LongConsumer syncListener = syncNumber -> {};
+  private List<WalRecord> batch = new ArrayList<>();
+  private long batchBytes;
+  private long nextSyncNumber = 1;
+  private boolean syncRequested;
+  private List<String> deletedSegmentPaths = new ArrayList<>();
+  private @Nullable CheckpointCapture capture;
+
+  LoopLogStore(
+      NodeStorage storage,
+      EventLoop loop,
+      WalWriter walWriter,
+      SegmentStore segmentStore,
+      Checkpointer checkpointer,
+      StorageConfig config,
+      long cacheBytes) {
+    this.storage = storage;
+    this.loop = loop;
+    this.walWriter = walWriter;
+    this.segmentStore = segmentStore;
+    this.checkpointer = checkpointer;
+    this.config = config;
+    this.budget = new CacheBudget(cacheBytes, loop);
+    this.walListener = position -> loop.execute(() -> onSynced(position));
+  }
+
+  StoredLog addLog(GroupState state) {
+    check(!logs.containsKey(state.groupId()), "Group %s already has a log", state.groupId());
+    StoredLog log = new StoredLog(state, this, loop, segmentStore, budget, config);
+    logs.put(state.groupId(), log);
+    onLogChanged();
+    return log;
+  }
+
+  @Override
+  public List<GroupLog> getLogs() {
+    return List.copyOf(logs.values());
+  }
+
+  @Override
+  public GroupLog createLog(int groupId, Snapshot base) {
+    StoredLog log = addLog(GroupState.createEmpty(groupId, 0, -1, base));
+    addRecord(new WalRecord.Create(groupId, base));
+    return log;
+  }
+
+  @Override
+  public void deleteLog(int groupId) {
+    StoredLog log = logs.remove(groupId);
+    if (log != null) {
+      log.delete();
+      // Also lets a capture stop waiting for this log's external state.
+      requestSync();
+    }
+  }
+
+  @Override
+  public long requestSync() {
+    if (!syncRequested) {
+      syncRequested = true;
+      loop.runBeforeFlush(iterationEndTask);
+    }
+    return nextSyncNumber;
+  }
+
+  @Override
+  public void setSyncListener(LongConsumer listener) {
+    syncListener = listener;
+  }
+
+  @Override
+  public long getSyncedWalPosition() {
+    return storage.getSyncedWalPosition();
+  }
+
+  @Override
+  public long getStallNanos() {
+    PendingSync oldest = pendingSyncs.peek();
+    return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.startNanos();
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    long unsyncedBytes = walWriter.getQueuedPosition() - storage.getSyncedWalPosition();
+    return unsyncedBytes > config.cacheBytes() / 2
+        || budget.isBacklogged()
+        || checkpointer.isBacklogged();
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return storage.isDiskFull();
+  }
+
+  void addRecord(WalRecord walRecord) {
+    batch.add(walRecord);
+    batchBytes += walRecord.getSize();
+    if (batchBytes >= config.chunkBytes()) {
+      requestSync();
+    }
+  }
+
+  void onLogChanged() {
+    checkpointer.onStateChanged();
+  }
+
+  /** Deletes a segment's file after the next checkpoint, which will not refer to it. */
+  void deleteSegment(LogSegment segment) {
+    segment.markDeleted();
+    deletedSegmentPaths.add(segment.getQueuedInfo().getPath());
+    checkpointer.onSegmentDeleted();
+  }
+
+  void evictExpiredEntries() {
+    loop.execute(budget::evictExpiredChunks);
+  }
+
+  /** Captures this loop's part of a checkpoint. May be called from any thread. */
+  void startCapture(Consumer<CheckpointCapture.Result> callback) {
+    loop.execute(
+        () -> {
+          Runnable wakeUp = () -> loop.schedule(0, this::requestSync);
+          capture =
+              new CheckpointCapture(logs.values(), deletedSegmentPaths, config, wakeUp, callback);
+          deletedSegmentPaths = new ArrayList<>();
+          requestSync();
+        });
+  }
+
+  private void endIteration() {
+    syncRequested = false;
+    long endPosition = walWriter.queueBatch(batch, batchBytes, walListener);
+    pendingSyncs.add(new PendingSync(nextSyncNumber++, endPosition, loop.getMonotonicNanos()));
+    batch = new ArrayList<>(batch.size());
+    batchBytes = 0;
+    if (capture != null) {
+      capture.captureNextLogs(endPosition);
+    }
+  }
+
+  private void onSynced(long position) {
+    storage.advanceSyncedWalPosition(position);
+    long syncNumber = 0;
+    while (!pendingSyncs.isEmpty() && pendingSyncs.element().endPosition() <= position) {
+      syncNumber = pendingSyncs.remove().syncNumber();
+    }
+    if (capture != null && capture.tryComplete(position)) {
+      capture = null;
+    }
+    checkpointer.onWalGrown();
+    if (syncNumber > 0) {
+      syncListener.accept(syncNumber);
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package io.verdict.server.wal;
+
+import static io.verdict.protocol.InvariantViolation.check;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.server.raft.LogReader.EntryRange;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking access to one segment file: a head with the snapshot, index slots, and entries.
+ *
+ * <p>Each entry and index point has its own checksum, and an entry's bytes depend only on the entry
+ * and its index. So another replica's entries repair a range in place, and a damaged index point
+ * only lengthens a scan.
+ */
+final class SegmentFile implements AutoCloseable {
+  private static final int MAGIC = 0x56534547; // "VSEG"
+  private static final int SLOT_BYTES = IndexPoint.BYTES + Encoding.CHECKSUM_BYTES;
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private final Disk.File file;
+  private final SegmentInfo info;
+
+  /** The entries from {@code firstIndex} to {@code lastIndex} cannot be read. */
+  static final class CorruptRangeException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final long firstIndex;
+    final long lastIndex;
+
+    CorruptRangeException(String path, long firstIndex, long lastIndex) {
+      super("Entries " + firstIndex + " to " + lastIndex + " of " + path + " are corrupt");
+      this.firstIndex = firstIndex;
+      this.lastIndex = lastIndex;
+    }
+  }
+
+  /** Opens or creates the file. Reads stay within {@code info}, and writes end at it. */
+  SegmentFile(Disk disk, SegmentInfo info) throws IOException {
+    this.file = disk.openFile(info.getPath());
+    this.info = info;
+  }
+
+  static int getHeadSize(Snapshot snapshot) {
+    return 2 * Integer.BYTES + Encoding.getSize(snapshot) + Encoding.CHECKSUM_BYTES;
+  }
+
+  static int getStoredSize(LogEntry entry) {
+    return Encoding.getSize(entry) + Encoding.CHECKSUM_BYTES;
+  }
+
+  void writeHead(Snapshot snapshot) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(info.headBytes());
+    Encoding.putSnapshot(head.putInt(MAGIC).putInt(Encoding.FORMAT_VERSION), snapshot);
+    Encoding.putChecksum(head, 0, getChecksumContext(info.baseIndex()));
+    file.write(head.flip(), 0);
+  }
+
+  Snapshot readHead() throws IOException {
+    ByteBuffer head = new FileWindow(file, 0).readRange(0, info.headBytes());
+    if (head == null || !Encoding.hasValidChecksum(head, getChecksumContext(info.baseIndex()))) {
+      throw new CorruptStorageException("The snapshot of " + info.getPath() + " is corrupt");
+    }
+    Encoding.checkFormat(head, MAGIC, info.getPath());
+    return Encoding.getSnapshot(head);
+  }
+
+  /** Writes the segment's last entries and last index points, using {@code buffer} if it fits. */
+  void writeTail(List<LogEntry> entries, List<IndexPoint> points, ByteBuffer buffer)
+      throws IOException {
+    long startBytes = info.end().entryBytes() - getStoredSize(entries);
+    writeEntries(info.getLastIndex() + 1 - entries.size(), startBytes, entries, buffer);
+    if (!points.isEmpty()) {
+      int firstSlot = info.pointCount() - points.size();
+      ByteBuffer slots = ByteBuffer.allocate(points.size() * SLOT_BYTES);
+      for (int index = 0; index < points.size(); index++) {
+        points.get(index).encodeTo(slots);
+        Encoding.putChecksum(slots, index * SLOT_BYTES, getChecksumContext(firstSlot + index));
+      }
+      file.write(slots.flip(), getSlotOffset(firstSlot));
+    }
+  }
+
+  /**
+   * Reads from the target, or for an offset or timestamp from the index point before it. A corrupt
+   * entry ends the range, and fails the read if the range would be empty.
+   */
+  EntryRange readEntries(ReadTarget target, long maxBytes, int indexIntervalBytes)
+      throws IOException {
+    boolean exact = target.kind() == ReadTarget.Kind.INDEX;
+    Cursor cursor = new Cursor(target, maxBytes + indexIntervalBytes);
+    if (exact) {
+      cursor.skipTo(target.value());
+    }
+    long firstIndex = cursor.nextIndex;
+    // The extra interval ensures that the range includes an inexact target.
+    long limitBytes = cursor.entryBytes + Math.max(1, maxBytes) + (exact ? 0 : indexIntervalBytes);
+    List<LogEntry> entries = new ArrayList<>();
+    while (cursor.nextIndex <= info.getLastIndex() && cursor.entryBytes < limitBytes) {
+      ByteBuffer encodedEntry = cursor.readEntry();
+      if (encodedEntry == null) {
+        if (entries.isEmpty() || !exact) {
+          throw cursor.createCorruptRangeException();
+        }
+        break;
+      }
+      entries.add(Encoding.getEntry(encodedEntry));
+    }
+    return new EntryRange(firstIndex, entries);
+  }
+
+  /** Overwrites entries of this segment with their copies from another replica. */
+  void repairEntries(long firstIndex, List<LogEntry> entries) throws IOException {
+    Cursor cursor = new Cursor(new ReadTarget(ReadTarget.Kind.INDEX, firstIndex), BUFFER_BYTES);
+    cursor.skipTo(firstIndex);
+    long endBytes = cursor.entryBytes + getStoredSize(entries);
+    check(
+        endBytes <= info.end().entryBytes(),
+        "Repaired entries from index %s of group %s exceed their segment",
+        firstIndex,
+        info.groupId());
+    writeEntries(firstIndex, cursor.entryBytes, entries, ByteBuffer.allocate(BUFFER_BYTES));
+  }
+
+  void sync() throws IOException {
+    file.sync();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private static long getStoredSize(List<LogEntry> entries) {
+    long sizeBytes = 0;
+    for (LogEntry entry : entries) {
+      sizeBytes += getStoredSize(entry);
+    }
+    return sizeBytes;
+  }
+
+  private void writeEntries(
+      long firstIndex, long startBytes, List<LogEntry> entries, ByteBuffer initialBuffer)
+      throws IOException {
+    ByteBuffer buffer = initialBuffer.clear();
+    long offset = getEntryOffset(startBytes);
+    long index = firstIndex;
+    for (LogEntry entry : entries) {
+      int sizeBytes = getStoredSize(entry);
+      if (sizeBytes > buffer.remaining()) {
+        offset += flushBuffer(buffer, offset);
+        if (sizeBytes > buffer.capacity()) {
+          buffer = ByteBuffer.allocate(sizeBytes);
+        }
+      }
+      int start = buffer.position();
+      Encoding.putEntry(buffer, entry);
+      Encoding.putChecksum(buffer, start, getChecksumContext(index++));
+    }
+    flushBuffer(buffer, offset);
+  }
+
+  private int flushBuffer(ByteBuffer buffer, long offset) throws IOException {
+    int length = buffer.position();
+    if (length > 0) {
+      file.write(buffer.flip(), offset);
+      buffer.clear();
+    }
+    return length;
+  }
+
+  private long getChecksumContext(long indexOrSlot) {
+    return (info.segmentId() << 32) + indexOrSlot;
+  }
+
+  private long getSlotOffset(int slot) {
+    return info.headBytes() + (long) slot * SLOT_BYTES;
+  }
+
+  private long getEntryOffset(long entryBytes) {
+    return getSlotOffset(info.slotCount()) + entryBytes;
+  }
+
+  /** A scan of entries that starts at the last valid index point before a target. */
+  private final class Cursor {
+    private final List<IndexPoint> points = new ArrayList<>();
+    private final FileWindow window;
+    private long nextIndex = info.baseIndex() + 1;
+    private long entryBytes;
+    private int nextPointIndex;
+
+    Cursor(ReadTarget target, long expectedBytes) throws IOException {
+      window = new FileWindow(file, (int) Math.min(BUFFER_BYTES, expectedBytes));
+      for (int slot = 0; slot < info.pointCount(); slot++) {
+        ByteBuffer bytes = window.readRange(getSlotOffset(slot), SLOT_BYTES);
+        if (bytes != null && Encoding.hasValidChecksum(bytes, getChecksumContext(slot))) {
+          points.add(IndexPoint.decodeFrom(bytes));
+        }
+      }
+      for (IndexPoint point : points) {
+        if (point.lastIndex() < info.getLastIndex() && target.isAfter(point)) {
+          nextIndex = point.lastIndex() + 1;
+          entryBytes = point.entryBytes();
+        }
+      }
+    }
+
+    void skipTo(long index) throws IOException {
+      while (nextIndex < index) {
+        if (readEntry() == null) {
+          throw createCorruptRangeException();
+        }
+      }
+    }
+
+    /** Returns the next entry's bytes and advances, or returns null if they are corrupt. */
+    @Nullable ByteBuffer readEntry() throws IOException {
+      long offset = getEntryOffset(entryBytes);
+      ByteBuffer header = window.readRange(offset, Encoding.ENTRY_HEADER_BYTES);
+      int payloadBytes = header == null ? -1 : header.getInt(header.limit() - Integer.BYTES);
+      long sizeBytes = (long) Encoding.ENTRY_HEADER_BYTES + payloadBytes + Encoding.CHECKSUM_BYTES;
+      // A damaged length must not cause a large allocation.
+      if (payloadBytes < 0 || entryBytes + sizeBytes > getNextPoint().entryBytes()) {
+        return null;
+      }
+      ByteBuffer bytes = window.readRange(offset, sizeBytes);
+      if (bytes == null || !Encoding.hasValidChecksum(bytes, getChecksumContext(nextIndex))) {
+        return null;
+      }
+      nextIndex++;
+      entryBytes += sizeBytes;
+      return bytes;
+    }
+
+    private IndexPoint getNextPoint() {
+      while (nextPointIndex < points.size() && points.get(nextPointIndex).lastIndex() < nextIndex) {
+        nextPointIndex++;
+      }
+      return nextPointIndex < points.size() ? points.get(nextPointIndex) : info.end();
+    }
+
+    /** The entries up to the next index point cannot be located without the corrupt one. */
+    CorruptRangeException createCorruptRangeException() {
+      return new CorruptRangeException(info.getPath(), nextIndex, getNextPoint().lastIndex());
+    }
+  }
+}

@@ -1,0 +1,487 @@
+package io.verdict.server.wal;
+
+import static io.verdict.protocol.InvariantViolation.check;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.raft.GroupLog;
+import io.verdict.server.raft.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's log. Its indexes satisfy base ≤ written ≤ applied ≤ last. The segment files hold the
+ * entries up to the written index, and the ring holds at least all later ones.
+ */
+final class StoredLog implements GroupLog {
+  private final int groupId;
+  private final LoopLogStore store;
+  private final EventLoop loop;
+  private final SegmentStore segmentStore;
+  private final CacheBudget budget;
+  private final StorageConfig config;
+  private final long recoveredCommitIndex;
+  private final List<LogSegment> segments = new ArrayList<>();
+
+  private @Nullable Owner owner;
+  private long currentTerm;
+  private int votedFor;
+  private long commitIndex;
+  private Snapshot snapshot;
+  private TermIndex terms;
+  private EntryRing ring;
+  private LogSegment lastSegment;
+  private long writtenIndex;
+  private long bufferedHeapBytes;
+  private boolean rollScheduled;
+  private boolean deleted;
+
+  /** The state in the last checkpoint, or null if the log has changed since. */
+  private @Nullable GroupState capturedState;
+
+  StoredLog(
+      GroupState state,
+      LoopLogStore store,
+      EventLoop loop,
+      SegmentStore segmentStore,
+      CacheBudget budget,
+      StorageConfig config) {
+    this.groupId = state.groupId();
+    this.store = store;
+    this.loop = loop;
+    this.segmentStore = segmentStore;
+    this.budget = budget;
+    this.config = config;
+    this.recoveredCommitIndex = state.commitIndex();
+    this.currentTerm = state.currentTerm();
+    this.votedFor = state.votedFor();
+    loadState(state);
+  }
+
+  private void loadState(GroupState state) {
+    snapshot = state.snapshot();
+    commitIndex = state.commitIndex();
+    writtenIndex = snapshot.index();
+    terms = new TermIndex(state.terms());
+    for (SegmentInfo info : state.segments()) {
+      segments.add(new LogSegment(info, null, config.indexIntervalBytes()));
+    }
+    if (segments.isEmpty()) {
+      segments.add(createSegment(state.snapshot(), 0, -1));
+    }
+    lastSegment = segments.get(segments.size() - 1);
+    ring = new EntryRing(lastSegment.getEnd());
+    state.entries().forEach(this::addEntry);
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public Snapshot attach(Owner newOwner) {
+    check(owner == null, "The log of group %s is already attached", groupId);
+    owner = newOwner;
+    return snapshot;
+  }
+
+  @Override
+  public long getCurrentTerm() {
+    return currentTerm;
+  }
+
+  @Override
+  public int getVotedFor() {
+    return votedFor;
+  }
+
+  @Override
+  public long getRecoveredCommitIndex() {
+    return recoveredCommitIndex;
+  }
+
+  @Override
+  public long getBaseIndex() {
+    return segments.get(0).getBaseIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return ring.getLastIndex();
+  }
+
+  private long getAppliedIndex() {
+    return lastSegment.getLastIndex();
+  }
+
+  @Override
+  public long getTerm(long index) {
+    check(
+        index >= getBaseIndex() && index <= getLastIndex(),
+        "Group %s has no term for index %s: baseIndex=%s, lastIndex=%s",
+        groupId,
+        index,
+        getBaseIndex(),
+        getLastIndex());
+    return terms.getTerm(index);
+  }
+
+  @Override
+  public void setTermAndVote(long term, int newVotedFor) {
+    logChange(new WalRecord.Vote(groupId, term, newVotedFor));
+    currentTerm = term;
+    votedFor = newVotedFor;
+  }
+
+  @Override
+  public void append(long index, LogEntry entry) {
+    long appliedIndex = getAppliedIndex();
+    check(
+        index > appliedIndex && index <= getLastIndex() + 1,
+        "Group %s cannot append index %s: appliedIndex=%s, lastIndex=%s",
+        groupId,
+        index,
+        appliedIndex,
+        getLastIndex());
+    logChange(new WalRecord.Append(groupId, index, appliedIndex, entry));
+    budget.removeBytes(ring.removeFrom(index));
+    addEntry(entry);
+  }
+
+  private void addEntry(LogEntry entry) {
+    ring.addEntry(entry);
+    terms.setLastTerm(ring.getLastIndex(), entry.term());
+    budget.addBytes(EntryRing.getHeapSize(entry));
+  }
+
+  @Override
+  public void markApplied(long index, long nextOffset, long maxTimestamp) {
+    check(
+        index == getAppliedIndex() + 1 && index <= getLastIndex(),
+        "Group %s cannot apply index %s: appliedIndex=%s, lastIndex=%s",
+        groupId,
+        index,
+        getAppliedIndex(),
+        getLastIndex());
+    markChanged();
+    LogEntry entry = ring.getEntry(index);
+    ring.setApplied(index, nextOffset, maxTimestamp);
+    lastSegment.addEntry(entry, nextOffset, maxTimestamp, loop.getWallClockMillis());
+    int heapBytes = EntryRing.getHeapSize(entry);
+    bufferedHeapBytes += heapBytes;
+    budget.addBufferedBytes(this, heapBytes, /* firstInChunk= */ bufferedHeapBytes == heapBytes);
+    if (lastSegment.getUnqueuedBytes() >= config.chunkBytes()) {
+      queueChunk();
+    }
+    if (lastSegment.getEntryBytes() >= config.segmentBytes()) {
+      rollSegment();
+    }
+  }
+
+  @Override
+  public void installSnapshot(Snapshot newSnapshot) {
+    logChange(new WalRecord.Install(groupId, newSnapshot));
+    discardContents();
+    loadState(GroupState.createEmpty(groupId, currentTerm, votedFor, newSnapshot));
+  }
+
+  void delete() {
+    logChange(new WalRecord.Delete(groupId));
+    discardContents();
+    deleted = true;
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  private void discardContents() {
+    budget.removeBufferedBytes(this, bufferedHeapBytes);
+    bufferedHeapBytes = 0;
+    budget.removeBytes(ring.removeFrom(ring.getFirstIndex()));
+    segments.forEach(store::deleteSegment);
+    segments.clear();
+  }
+
+  private void logChange(WalRecord walRecord) {
+    markChanged();
+    store.addRecord(walRecord);
+  }
+
+  private void markChanged() {
+    check(!deleted, "The log of group %s is deleted", groupId);
+    if (capturedState != null) {
+      capturedState = null;
+      store.onLogChanged();
+    }
+  }
+
+  @Override
+  public List<Segment> getSegments() {
+    List<Segment> result = new ArrayList<>(segments.size());
+    for (LogSegment segment : segments) {
+      result.add(
+          new Segment(
+              segment.getBaseIndex(),
+              segment.getLastIndex(),
+              segment.getSizeBytes(),
+              segment.getLastAppendMillis()));
+    }
+    return result;
+  }
+
+  @Override
+  public void rollSegment() {
+    if (!rollScheduled) {
+      rollScheduled = true;
+      loop.execute(this::startNextSegment);
+    }
+  }
+
+  private void startNextSegment() {
+    rollScheduled = false;
+    if (deleted || lastSegment.getEntryBytes() == 0) {
+      return;
+    }
+    markChanged();
+    queueChunk();
+    refreshSnapshot();
+    IndexPoint end = lastSegment.getEnd();
+    lastSegment = createSegment(snapshot, end.nextOffset(), end.maxTimestamp());
+    segments.add(lastSegment);
+  }
+
+  private LogSegment createSegment(Snapshot head, long nextOffset, long maxTimestamp) {
+    // A segment outgrows its size until the roll has run. Unused slots are a hole in the file.
+    int slotCount = (int) (4 * config.segmentBytes() / config.indexIntervalBytes());
+    SegmentInfo info =
+        new SegmentInfo(
+            groupId,
+            segmentStore.allocateSegmentId(),
+            head.index(),
+            SegmentFile.getHeadSize(head),
+            slotCount,
+            /* pointCount= */ 0,
+            new IndexPoint(head.index(), 0, nextOffset, maxTimestamp),
+            loop.getWallClockMillis());
+    LogSegment segment = new LogSegment(info, head, config.indexIntervalBytes());
+    segmentStore.writeChunk(
+        info, head, List.of(), List.of(), () -> loop.execute(() -> segment.markWritten(info)));
+    return segment;
+  }
+
+  @Override
+  public void deleteSegmentsThrough(long index) {
+    int count = 0;
+    while (count < segments.size() - 1 && segments.get(count).getLastIndex() <= index) {
+      count++;
+    }
+    if (count > 0) {
+      markChanged();
+      segments.subList(0, count).forEach(store::deleteSegment);
+      segments.subList(0, count).clear();
+      terms.discardBefore(getBaseIndex());
+      writtenIndex = Math.max(writtenIndex, getBaseIndex());
+      evictThrough(getBaseIndex());
+    }
+  }
+
+  /** Queues the buffered entries for writing to the last segment. */
+  void queueChunk() {
+    long heapBytes = bufferedHeapBytes;
+    if (heapBytes == 0) {
+      return;
+    }
+    bufferedHeapBytes = 0;
+    budget.removeBufferedBytes(this, heapBytes);
+    budget.onChunkQueued(heapBytes);
+    LogSegment segment = lastSegment;
+    long firstIndex = segment.getQueuedInfo().getLastIndex() + 1;
+    List<LogEntry> entries = ring.copyEntries(firstIndex, segment.getLastIndex(), Long.MAX_VALUE);
+    List<IndexPoint> points = segment.advanceQueuedInfo();
+    SegmentInfo info = segment.getQueuedInfo();
+    segmentStore.writeChunk(
+        info,
+        null,
+        entries,
+        points,
+        () -> loop.execute(() -> onChunkWritten(segment, info, heapBytes)));
+  }
+
+  private void onChunkWritten(LogSegment segment, SegmentInfo info, long heapBytes) {
+    if (!segment.isDeleted()) {
+      segment.markWritten(info);
+      writtenIndex = info.getLastIndex();
+    }
+    budget.onChunkWritten(this, info.getLastIndex(), heapBytes);
+  }
+
+  void evictThrough(long index) {
+    if (!deleted) {
+      budget.removeBytes(ring.removeThrough(Math.min(index, writtenIndex)));
+    }
+  }
+
+  @Override
+  public @Nullable LogEntry getCachedEntry(long index) {
+    return ring.findEntry(index);
+  }
+
+  @Override
+  public void readEntries(long firstIndex, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    scheduleRead(new ReadTarget(ReadTarget.Kind.INDEX, firstIndex), maxBytes, callback);
+  }
+
+  @Override
+  public void readEntriesFromOffset(
+      long offset, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    scheduleRead(new ReadTarget(ReadTarget.Kind.OFFSET, offset), maxBytes, callback);
+  }
+
+  @Override
+  public void readEntriesFromTimestamp(
+      long timestamp, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    scheduleRead(new ReadTarget(ReadTarget.Kind.TIMESTAMP, timestamp), maxBytes, callback);
+  }
+
+  /** Reads when the callback can run, so that it never receives an entry that was replaced. */
+  private void scheduleRead(
+      ReadTarget target, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    loop.execute(
+        () -> {
+          boolean byIndex = target.kind() == ReadTarget.Kind.INDEX;
+          if (deleted
+              || (byIndex
+                  && (target.value() <= getBaseIndex() || target.value() > getLastIndex()))) {
+            callback.accept(null);
+          } else if (ring.startsAtOrBefore(target) || ring.getFirstIndex() == getBaseIndex() + 1) {
+            long firstIndex = byIndex ? target.value() : ring.findTarget(target, getAppliedIndex());
+            long lastIndex = byIndex ? getLastIndex() : getAppliedIndex();
+            callback.accept(
+                new EntryRange(firstIndex, ring.copyEntries(firstIndex, lastIndex, maxBytes)));
+          } else {
+            readFromSegment(target, maxBytes, callback);
+          }
+        });
+  }
+
+  private void readFromSegment(
+      ReadTarget target, int maxBytes, Consumer<@Nullable EntryRange> callback) {
+    LogSegment segment = findSegment(target);
+    segmentStore.readEntries(
+        segment.getWrittenInfo(),
+        target,
+        maxBytes,
+        range -> loop.execute(() -> callback.accept(segment.isDeleted() ? null : range)),
+        corruptRange ->
+            loop.execute(
+                () -> {
+                  if (owner != null && !segment.isDeleted()) {
+                    owner.onCorruption(corruptRange.firstIndex, corruptRange.lastIndex);
+                  }
+                  callback.accept(null);
+                }));
+  }
+
+  private LogSegment findSegment(ReadTarget target) {
+    int low = 0;
+    int high = segments.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (target.isAfter(segments.get(middle).getEnd())) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return segments.get(low);
+  }
+
+  @Override
+  public void readSegmentSnapshot(long baseIndex, Consumer<@Nullable Snapshot> callback) {
+    LogSegment segment =
+        deleted ? null : findSegment(new ReadTarget(ReadTarget.Kind.INDEX, baseIndex + 1));
+    if (segment == null || segment.getBaseIndex() != baseIndex) {
+      loop.execute(() -> callback.accept(null));
+      return;
+    }
+    Consumer<@Nullable Snapshot> onRead =
+        head -> loop.execute(() -> callback.accept(segment.isDeleted() ? null : head));
+    if (segment.getUnwrittenHead() != null) {
+      onRead.accept(segment.getUnwrittenHead());
+    } else {
+      segmentStore.readHead(segment.getWrittenInfo(), onRead);
+    }
+  }
+
+  @Override
+  public void repairEntries(long firstIndex, List<LogEntry> entries) {
+    for (LogSegment segment : segments) {
+      SegmentInfo info = segment.getWrittenInfo();
+      long fromIndex = Math.max(firstIndex, info.baseIndex() + 1);
+      long toIndex = Math.min(firstIndex + entries.size(), info.getLastIndex() + 1);
+      for (long index = fromIndex; index < toIndex; index++) {
+        long term = entries.get((int) (index - firstIndex)).term();
+        check(
+            term == getTerm(index),
+            "Group %s cannot repair index %s of term %s with term %s",
+            groupId,
+            index,
+            getTerm(index),
+            term);
+      }
+      if (fromIndex < toIndex) {
+        List<LogEntry> range =
+            entries.subList((int) (fromIndex - firstIndex), (int) (toIndex - firstIndex));
+        segmentStore.repairEntries(info, fromIndex, List.copyOf(range));
+      }
+    }
+  }
+
+  @Nullable GroupState getCapturedState() {
+    return capturedState;
+  }
+
+  /** Returns the state after the WAL records before {@code walPosition}, which are all so far. */
+  GroupState captureState(long walPosition) {
+    queueChunk();
+    refreshSnapshot();
+    long appliedIndex = getAppliedIndex();
+    capturedState =
+        new GroupState(
+            groupId,
+            walPosition,
+            currentTerm,
+            votedFor,
+            Math.max(Math.min(commitIndex, getLastIndex()), appliedIndex),
+            snapshot,
+            terms.copyRunsThrough(appliedIndex),
+            segments.stream().map(LogSegment::getQueuedInfo).toList(),
+            ring.copyEntries(appliedIndex + 1, getLastIndex(), Long.MAX_VALUE));
+    return capturedState;
+  }
+
+  void flushExternalState(Runnable onDurable) {
+    if (owner == null) {
+      onDurable.run();
+    } else {
+      owner.flushExternalState(onDurable);
+    }
+  }
+
+  private void refreshSnapshot() {
+    if (snapshot.index() != getAppliedIndex()) {
+      snapshot = Objects.requireNonNull(owner).createSnapshot();
+      check(
+          snapshot.index() == getAppliedIndex(),
+          "Group %s has applied index %s, but its snapshot is of index %s",
+          groupId,
+          getAppliedIndex(),
+          snapshot.index());
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.verdict.server.wal;
+
+import io.verdict.protocol.net.Clock;
+import io.verdict.server.runtime.Disk.DiskFullException;
+import io.verdict.server.runtime.Worker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+
+/**
+ * Group commit: the batches that all loops queued during one fsync form the next frame. Frames are
+ * written and synced strictly in turn, which {@link WalFile} relies on.
+ */
+final class WalWriter {
+  /** A frame takes no further batch once it has this size. */
+  private static final int FRAME_TARGET_BYTES = 4 << 20;
+
+  private static final int RETAINED_BUFFER_BYTES = 256 << 10;
+
+  /** A WAL position, and a generation before which no record at or after it is stored. */
+  record Location(long generation, long position) {}
+
+  private record Batch(List<WalRecord> records, long endPosition, LongConsumer listener) {}
+
+  private final Worker worker;
+  private final WalFilePool filePool;
+  private final Clock clock;
+  private final AtomicLong syncCount = new AtomicLong();
+  private final AtomicLong syncNanos = new AtomicLong();
+  private volatile Location syncedLocation;
+
+  // Written while holding the lock on this object.
+  private final Queue<Batch> queuedBatches = new ArrayDeque<>();
+  private volatile long queuedPosition;
+  private boolean commitScheduled;
+
+  // Confined to the worker.
+  private final List<Batch> frameBatches = new ArrayList<>();
+  private final ByteBuffer retainedBuffer;
+  private WalFile file;
+  private long fileSize;
+  private long offset;
+  private boolean sealNeeded = true;
+  private boolean sealUnsynced;
+  private long lastIdleCheckPosition = -1;
+
+  /** Continues at {@code offset} of {@code file}, where everything up to position is synced. */
+  WalWriter(
+      Worker worker,
+      WalFilePool filePool,
+      Clock clock,
+      WalFile file,
+      long offset,
+      long position,
+      StorageConfig config)
+      throws IOException {
+    this.worker = worker;
+    this.filePool = filePool;
+    this.clock = clock;
+    this.file = file;
+    this.fileSize = file.getSize();
+    this.offset = offset;
+    this.queuedPosition = position;
+    this.syncedLocation = new Location(file.getGeneration(), position);
+    this.retainedBuffer =
+        ByteBuffer.allocate(Math.min(RETAINED_BUFFER_BYTES, config.walFileBytes()));
+  }
+
+  /**
+   * Queues {@code records} and returns the position after them.
+   *
+   * @param listener is given a synced position that covers them, on the worker
+   */
+  synchronized long queueBatch(List<WalRecord> records, long sizeBytes, LongConsumer listener) {
+    long endPosition = queuedPosition + sizeBytes;
+    queuedPosition = endPosition;
+    queuedBatches.add(new Batch(records, endPosition, listener));
+    if (!commitScheduled) {
+      commitScheduled = true;
+      worker.submit(this::commitFrame);
+    }
+    return endPosition;
+  }
+
+  long getQueuedPosition() {
+    return queuedPosition;
+  }
+
+  Location getSyncedLocation() {
+    return syncedLocation;
+  }
+
+  long getSyncCount() {
+    return syncCount.get();
+  }
+
+  long getSyncNanos() {
+    return syncNanos.get();
+  }
+
+  /** Makes the last seal durable if nothing was written since the previous call. */
+  void syncSealIfIdle() {
+    if (queuedPosition == syncedLocation.position()) {
+      worker.submit(
+          () -> {
+            writeSeal();
+            if (sealUnsynced && lastIdleCheckPosition == queuedPosition) {
+              file.sync();
+              sealUnsynced = false;
+            }
+            lastIdleCheckPosition = syncedLocation.position();
+          });
+    }
+  }
+
+  /** Closes the current file. The worker must have been closed. */
+  void close() throws IOException {
+    file.close();
+  }
+
+  private void commitFrame() throws IOException {
+    long startPosition = syncedLocation.position();
+    // The batches of an attempt that ran out of space are still there.
+    if (frameBatches.isEmpty()) {
+      takeBatches(startPosition + FRAME_TARGET_BYTES);
+    }
+    long endPosition = frameBatches.get(frameBatches.size() - 1).endPosition();
+    if (endPosition > startPosition) {
+      writeAndSyncFrame(startPosition, Math.toIntExact(endPosition - startPosition));
+      syncedLocation = new Location(file.getGeneration(), endPosition);
+    }
+    LongConsumer previousListener = null;
+    for (Batch batch : frameBatches) {
+      if (!batch.listener().equals(previousListener)) {
+        batch.listener().accept(endPosition);
+        previousListener = batch.listener();
+      }
+    }
+    frameBatches.clear();
+    if (!scheduleNextCommit()) {
+      writeSeal();
+    }
+  }
+
+  private synchronized void takeBatches(long targetPosition) {
+    Batch batch;
+    do {
+      batch = queuedBatches.remove();
+      frameBatches.add(batch);
+    } while (!queuedBatches.isEmpty() && batch.endPosition() < targetPosition);
+  }
+
+  private synchronized boolean scheduleNextCommit() {
+    commitScheduled = !queuedBatches.isEmpty();
+    if (commitScheduled) {
+      worker.submit(this::commitFrame);
+    }
+    return commitScheduled;
+  }
+
+  private void writeAndSyncFrame(long position, int recordBytes) throws IOException {
+    long startNanos = clock.getMonotonicNanos();
+    int frameBytes = WalFile.getFrameSize(recordBytes);
+    if (offset + frameBytes + WalFile.SEAL_BYTES > fileSize) {
+      switchToSpareFile();
+    }
+    ByteBuffer frame = startFrame(frameBytes);
+    for (Batch batch : frameBatches) {
+      for (WalRecord walRecord : batch.records()) {
+        walRecord.encodeTo(frame);
+      }
+    }
+    file.writeFrame(frame, position, offset);
+    file.sync();
+    offset += frameBytes;
+    sealNeeded = true;
+    syncCount.incrementAndGet();
+    syncNanos.addAndGet(clock.getMonotonicNanos() - startNanos);
+  }
+
+  /** Without a spare file the current one grows, which is slower but never waits. */
+  private void switchToSpareFile() throws IOException {
+    WalFile spareFile = offset > WalFile.FIRST_FRAME_OFFSET ? filePool.takeSpareFile() : null;
+    if (spareFile != null) {
+      file.close();
+      file = spareFile;
+      fileSize = spareFile.getSize();
+      offset = WalFile.FIRST_FRAME_OFFSET;
+    }
+  }
+
+  private void writeSeal() throws IOException {
+    if (!sealNeeded) {
+      return;
+    }
+    try {
+      file.writeFrame(startFrame(WalFile.SEAL_BYTES), syncedLocation.position(), offset);
+    } catch (DiskFullException e) {
+      return; // The next frame or idle check gives the same proof.
+    }
+    offset += WalFile.SEAL_BYTES;
+    sealNeeded = false;
+    sealUnsynced = true;
+  }
+
+  private ByteBuffer startFrame(int frameBytes) {
+    ByteBuffer frame =
+        frameBytes <= retainedBuffer.capacity() ? retainedBuffer : ByteBuffer.allocate(frameBytes);
+    return frame.clear().position(WalFile.FRAME_HEADER_BYTES);
+  }
+}
