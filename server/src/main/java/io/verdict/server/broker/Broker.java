@@ -1,0 +1,238 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.BrokerMessage.ProducerPing;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The partitions of one event loop. It is created on that loop, and confined to it. */
+public final class Broker {
+  private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final LoopContext loopContext;
+  private final EventLoop loop;
+  private final ReplicaHost host;
+  private final BrokerContext context;
+  private final WriteHandler writeHandler;
+  private final Int2ObjectHashMap<Partition> partitions = new Int2ObjectHashMap<>();
+  private final List<Consumer<Partition>> listeners = new ArrayList<>();
+  private final ArrayDeque<Partition> changedPartitions = new ArrayDeque<>();
+  private final ArrayDeque<PartitionLeader> leadersWithMarkers = new ArrayDeque<>();
+
+  /** Every partition, in the order of its next retention check. */
+  private final ArrayDeque<Partition> maintenanceQueue = new ArrayDeque<>();
+
+  private double maintenanceCredit;
+  private boolean isMetadataCurrent;
+
+  /** Opens the stored partitions, and registers for messages and metadata changes. */
+  public Broker(LoopContext loopContext, ReplicaHost host, BrokerConfig config) {
+    this.loopContext = loopContext;
+    this.loop = loopContext.loop();
+    this.host = host;
+    ProducerRegistry producers = new ProducerRegistry(loopContext, config);
+    TransactionMonitor monitor = new TransactionMonitor(loopContext, config, producers);
+    this.context =
+        new BrokerContext(
+            loop, config, producers, monitor, this::queueChange, leadersWithMarkers::add);
+    this.writeHandler = new WriteHandler(loopContext.cluster(), producers, partitions);
+
+    for (int groupId : host.getStoredGroupIds()) {
+      if (GroupIds.isPartition(groupId)) {
+        openPartition(groupId, List.of());
+      }
+    }
+    MessageDispatcher dispatcher = loopContext.dispatcher();
+    dispatcher.register(Write.class, writeHandler::handleNativeWrite);
+    dispatcher.register(ProducerPing.class, writeHandler::handlePing);
+    dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
+    dispatcher.register(
+        ProducerStatus.class, (connection, status) -> producers.handleStatus(status));
+    loopContext.cluster().addListener(new ClusterListener());
+    applyMetadata(new int[0]);
+    loop.scheduleRepeating(TICK_NANOS, this::runTimers);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  /** Returns this loop's replica of a partition, or null if it has none. */
+  public @Nullable Partition getPartition(int groupId) {
+    return partitions.get(groupId);
+  }
+
+  /** Returns a copy of the list of this loop's replicas. */
+  public List<Partition> getPartitions() {
+    return List.copyOf(maintenanceQueue);
+  }
+
+  public WriteHandler getWriteHandler() {
+    return writeHandler;
+  }
+
+  /**
+   * Adds a listener for a partition's leadership and deletion and, on its leader, its last stable
+   * offset. The changes of one iteration are reported together, before its messages are flushed.
+   */
+  public void addListener(Consumer<Partition> listener) {
+    listeners.add(listener);
+  }
+
+  private void handlePush(PushOutcome push) {
+    Partition partition = partitions.get(push.groupId());
+    if (partition != null) {
+      partition.recordOutcome(push.transactionId(), push.committed());
+    }
+  }
+
+  private void queueChange(Partition partition) {
+    if (changedPartitions.isEmpty()) {
+      loop.runBeforeFlush(this::reportChanges);
+    }
+    changedPartitions.add(partition);
+  }
+
+  private void reportChanges() {
+    while (!changedPartitions.isEmpty()) {
+      Partition partition = changedPartitions.removeFirst();
+      partition.clearChange();
+      for (Consumer<Partition> listener : listeners) {
+        listener.accept(partition);
+      }
+    }
+  }
+
+  private void runTimers() {
+    long nowNanos = loop.getMonotonicNanos();
+    context.producers().runTimers(nowNanos);
+    context.monitor().runTimers(nowNanos);
+    while (!leadersWithMarkers.isEmpty()) {
+      leadersWithMarkers.removeFirst().flushMarkers();
+    }
+    double share =
+        Math.min(1, (double) TICK_NANOS / context.config().retentionCheckInterval().toNanos());
+    maintenanceCredit += share * maintenanceQueue.size();
+    for (; maintenanceCredit >= 1 && !maintenanceQueue.isEmpty(); maintenanceCredit--) {
+      Partition partition = maintenanceQueue.removeFirst();
+      maintenanceQueue.add(partition);
+      partition.runMaintenance(nowNanos);
+    }
+  }
+
+  /**
+   * Follows the metadata only while it contains this incarnation's registration. Older metadata may
+   * predate a replica that this node holds, or name it as the founder of one that it has deleted.
+   */
+  private void applyMetadata(int[] changedGroupIds) {
+    ClusterMetadata metadata = loopContext.cluster().getMetadata();
+    NodeIdentity identity = loopContext.identity();
+    BrokerMetadata registration = metadata.getBroker(identity.nodeId());
+    boolean wasCurrent = isMetadataCurrent;
+    isMetadataCurrent =
+        registration != null && registration.incarnationId() == identity.incarnationId();
+    if (!isMetadataCurrent) {
+      return;
+    }
+    int[] groupIds = wasCurrent ? changedGroupIds : listGroupIds(metadata);
+    for (int groupId : groupIds) {
+      if (loopContext.ownsGroup(groupId)) {
+        reconcilePartition(metadata, groupId);
+      }
+    }
+    maintenanceQueue.removeIf(Partition::isDeleted);
+  }
+
+  private int[] listGroupIds(ClusterMetadata metadata) {
+    Set<Integer> groupIds = new TreeSet<>(partitions.keySet());
+    metadata.getPartitions().forEach(partition -> groupIds.add(partition.groupId()));
+    return groupIds.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private void reconcilePartition(ClusterMetadata metadata, int groupId) {
+    NodeIdentity identity = loopContext.identity();
+    PartitionMetadata placement = metadata.getPartition(groupId);
+    if (placement == null) {
+      if (groupId < metadata.getNextGroupId()) {
+        deletePartition(groupId, ErrorCode.UNKNOWN_TOPIC);
+      }
+      return;
+    }
+    if (Arrays.stream(placement.replicaNodeIds())
+        .noneMatch(nodeId -> nodeId == identity.nodeId())) {
+      deletePartition(groupId, ErrorCode.NOT_LEADER);
+      return;
+    }
+    Partition partition = partitions.get(groupId);
+    if (partition == null) {
+      partition = openPartition(groupId, placement.initialVoters());
+    }
+    partition.configureTopic(Objects.requireNonNull(metadata.getTopic(placement.topicId())));
+    Replica replica = partition.getReplica();
+    replica.setTargetVoters(placement.targetNodeIds());
+    if (placement.leaderId() == identity.nodeId()
+        && placement.leaderIncarnationId() == identity.incarnationId()) {
+      replica.acceptAppointment(placement.leaderEpoch());
+    } else {
+      replica.observeAppointment(placement.leaderEpoch());
+    }
+  }
+
+  private Partition openPartition(int groupId, List<ReplicaId> initialVoters) {
+    Partition partition = Partition.openPartition(context, host, groupId, initialVoters);
+    partitions.put(groupId, partition);
+    maintenanceQueue.add(partition);
+    return partition;
+  }
+
+  private void deletePartition(int groupId, ErrorCode pendingWriteError) {
+    Partition partition = partitions.remove(groupId);
+    if (partition != null) {
+      LOG.debug("Deleting the replica of group {}", groupId);
+      partition.markDeleted(pendingWriteError);
+      host.deleteReplica(groupId);
+    }
+  }
+
+  private final class ClusterListener implements ClusterView.Listener {
+    @Override
+    public void onMetadataChange(int[] changedGroupIds) {
+      applyMetadata(changedGroupIds);
+    }
+
+    @Override
+    public void onRouteChange(int groupId) {
+      if (groupId != GroupIds.METADATA && !GroupIds.isPartition(groupId)) {
+        context.producers().resendChecks(groupId);
+        context.monitor().resendInquiries(groupId);
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.verdict.server.broker;
+
+import java.time.Duration;
+
+/**
+ * Timeouts and limits of one event loop's broker.
+ *
+ * @param inquiryDelay how long a transaction stays open before its shard is asked about it
+ * @param producerSilenceTimeout how long a native producer may be silent before its open
+ *     transactions are resolved
+ * @param recoveredTransactionTimeout the timeout of a transaction whose age is unknown
+ * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
+ *     state of fenced epochs is dropped
+ * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
+ *     Kafka producer is kept at least
+ * @param retentionCheckInterval how often retention is applied to each replica
+ * @param maxProducers the limit of producers per partition, and of producer epochs per event loop
+ * @param maxOpenTransactions the limit of transactions without a marker, per partition
+ * @param maxPendingWrites the limit of unacknowledged writes per partition
+ * @param maxWaitingBytes the limit of writes that wait for a producer check, per event loop
+ */
+public record BrokerConfig(
+    Duration inquiryDelay,
+    Duration producerSilenceTimeout,
+    Duration recoveredTransactionTimeout,
+    Duration producerRecheckInterval,
+    Duration idempotentProducerExpiration,
+    Duration retentionCheckInterval,
+    int maxProducers,
+    int maxOpenTransactions,
+    int maxPendingWrites,
+    long maxWaitingBytes) {
+
+  public static final BrokerConfig DEFAULT =
+      new BrokerConfig(
+          Duration.ofMillis(400),
+          Duration.ofSeconds(2),
+          Duration.ofSeconds(4),
+          Duration.ofMinutes(5),
+          Duration.ofDays(1),
+          Duration.ofSeconds(5),
+          200_000,
+          100_000,
+          50_000,
+          32L << 20);
+}

@@ -1,0 +1,42 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.transaction.TransactionId;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A log entry without records. It takes no offset. */
+sealed interface ControlEntry {
+
+  /** The first byte of a control entry; no {@link WriteKind} has this ordinal. */
+  byte PREFIX = -1;
+
+  Codec<ControlEntry> CODEC = Codec.of(ControlEntry.class);
+
+  /** Ends transactions. A marker for a transaction that is not open has no effect. */
+  @Tag(1)
+  record Markers(List<TransactionId> committed, List<TransactionId> aborted)
+      implements ControlEntry {}
+
+  /** Shortens a long transaction's timeout on a replica that applied its first write late. */
+  @Tag(2)
+  record RemainingTimeout(TransactionId transactionId, int timeoutMillis) implements ControlEntry {}
+
+  /** Drops the sequence state of fenced epochs, or of expired idempotent producers. */
+  @Tag(3)
+  record DropProducers(List<ProducerEpoch> producers) implements ControlEntry {}
+
+  static boolean isControlEntry(byte[] payload) {
+    return payload[0] == PREFIX;
+  }
+
+  static ControlEntry decodeEntry(byte[] payload) {
+    return CODEC.decode(payload, 1, payload.length - 1);
+  }
+
+  default byte[] encodeEntry() {
+    byte[] body = CODEC.encode(this);
+    return ByteBuffer.allocate(1 + body.length).put(PREFIX).put(body).array();
+  }
+}

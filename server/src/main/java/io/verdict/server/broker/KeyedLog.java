@@ -1,0 +1,89 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.KeyedRecords.KeyedRecord;
+import io.verdict.server.broker.KeyedRecords.UnstableBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition leader's interface to a component of this node that keeps key-value state in the
+ * partition, such as the group coordinator. It is valid for one leader epoch, on the event loop.
+ */
+public final class KeyedLog {
+  private static final TransactionId NO_TRANSACTION = new TransactionId(0, 0, 0, 0);
+
+  private final PartitionLeader leader;
+  private final PartitionState state;
+
+  /** Receives outcomes. It may receive one more than once. */
+  @FunctionalInterface
+  public interface OutcomeListener {
+    void onOutcome(TransactionId transactionId, boolean committed);
+  }
+
+  KeyedLog(PartitionLeader leader, PartitionState state) {
+    this.leader = leader;
+    this.state = state;
+  }
+
+  /** Returns the latest committed record of each key below the last stable offset, by offset. */
+  public List<KeyedRecord> listRecords() {
+    return state.keyedRecords.listRecords();
+  }
+
+  /** Returns the batches that follow {@link #listRecords}, up to the log end offset. */
+  public List<UnstableBatch> listUnstableBatches() {
+    List<UnstableBatch> batches = new ArrayList<>();
+    for (WriteEntry write : state.keyedRecords.listUnstableWrites()) {
+      if (!state.abortedBatches.isAborted(write.getBaseOffset())) {
+        TransactionId id = write.getTransactionId();
+        boolean isOpen = write.getKind().isTransactional() && state.isOpen(id);
+        batches.add(new UnstableBatch(write.getBatch(), isOpen ? id : null));
+      }
+    }
+    return batches;
+  }
+
+  /** Sets the listener that learns the outcome of each transactional batch after it is applied. */
+  public void setOutcomeListener(OutcomeListener listener) {
+    leader.setOutcomeListener(listener);
+  }
+
+  /** Returns the offset that the next appended record will get. */
+  public long getNextOffset() {
+    return leader.getNextOffset();
+  }
+
+  /**
+   * Appends a batch at {@link #getNextOffset}, or refuses it during the call. Nothing detects
+   * duplicates.
+   *
+   * @param transactionId null, or one that {@link WriteHandler#checkTransaction} has accepted
+   */
+  public void appendBatch(
+      byte[] batch,
+      @Nullable TransactionId transactionId,
+      int timeoutMillis,
+      WriteCallback callback) {
+    WriteRequest request =
+        transactionId == null
+            ? new WriteRequest(WriteKind.KEYED, NO_TRANSACTION, 0, 0, 0, batch, callback)
+            : new WriteRequest(
+                WriteKind.KEYED_TRANSACTIONAL, transactionId, 0, 0, timeoutMillis, batch, callback);
+    if (!leader.isActive()) {
+      request.refuse(ErrorCode.NOT_LEADER);
+    } else if (batch.length > TopicConfig.MAX_MESSAGE_BYTES_LIMIT
+        || timeoutMillis > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
+      request.refuse(ErrorCode.LIMIT_EXCEEDED);
+    } else if (RecordBatches.validateBatch(batch) != null) {
+      request.refuse(ErrorCode.INVALID_REQUEST);
+    } else {
+      leader.handleWrite(request, null);
+    }
+  }
+}

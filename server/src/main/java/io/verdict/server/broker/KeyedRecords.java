@@ -1,0 +1,82 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.transaction.TransactionId;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest committed record of each key, from a partition's keyed writes. It is part of every
+ * snapshot, so retention can delete the segments of such a partition without losing a value.
+ */
+public final class KeyedRecords {
+  /** In offset order. */
+  private final Map<ByteBuffer, KeyedRecord> recordsByKey = new LinkedHashMap<>();
+
+  /** Keyed writes from the last stable offset on. They take effect in offset order. */
+  private final ArrayDeque<WriteEntry> unstableWrites = new ArrayDeque<>();
+
+  /** The latest record of a key. A record with a null value deletes its key instead. */
+  public record KeyedRecord(long offset, byte[] key, byte[] value) {}
+
+  /**
+   * A batch at or above the last stable offset that is not known to be aborted.
+   *
+   * @param openTransactionId null if the batch is committed
+   */
+  public record UnstableBatch(ByteBuffer batch, @Nullable TransactionId openTransactionId) {}
+
+  KeyedRecords(List<KeyedRecord> records, List<byte[]> unstablePayloads) {
+    records.forEach(record -> recordsByKey.put(ByteBuffer.wrap(record.key()), record));
+    unstablePayloads.forEach(payload -> unstableWrites.add(new WriteEntry(payload)));
+  }
+
+  List<KeyedRecord> listRecords() {
+    return List.copyOf(recordsByKey.values());
+  }
+
+  List<WriteEntry> listUnstableWrites() {
+    return List.copyOf(unstableWrites);
+  }
+
+  boolean hasUnstableWrites() {
+    return !unstableWrites.isEmpty();
+  }
+
+  void addWrite(WriteEntry write) {
+    unstableWrites.add(write);
+  }
+
+  void applyStableWrites(long lastStableOffset, AbortedBatches abortedBatches) {
+    while (hasUnstableWrites() && unstableWrites.getFirst().getBaseOffset() < lastStableOffset) {
+      WriteEntry write = unstableWrites.removeFirst();
+      if (!abortedBatches.isAborted(write.getBaseOffset())) {
+        applyBatch(write.getBatch());
+      }
+    }
+  }
+
+  private void applyBatch(ByteBuffer batch) {
+    for (var record : MemoryRecords.readableRecords(batch).records()) {
+      if (record.hasKey()) {
+        byte[] key = copyBytes(record.key());
+        recordsByKey.remove(ByteBuffer.wrap(key));
+        if (record.hasValue()) {
+          recordsByKey.put(
+              ByteBuffer.wrap(key),
+              new KeyedRecord(record.offset(), key, copyBytes(record.value())));
+        }
+      }
+    }
+  }
+
+  private static byte[] copyBytes(ByteBuffer source) {
+    byte[] bytes = new byte[source.remaining()];
+    source.get(source.position(), bytes);
+    return bytes;
+  }
+}

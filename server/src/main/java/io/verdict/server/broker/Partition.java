@@ -1,0 +1,332 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.raft.StateMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of a partition. It is confined to its event loop. */
+public final class Partition {
+  /** Clients cannot write to this topic; the group coordinator does, through {@link KeyedLog}. */
+  public static final String CONSUMER_OFFSETS_TOPIC = "__consumer_offsets";
+
+  private final BrokerContext context;
+  private final Replica replica;
+  private final SegmentHeads segmentHeads;
+  private final PartitionReader reader;
+  private final Retention retention;
+  private PartitionState state;
+  private @Nullable PartitionLeader leader;
+  private boolean isChangeQueued;
+  private boolean isDeleted;
+  private boolean isInternal;
+  private int maxNativeBatchBytes;
+
+  /** Null until current metadata has arrived, so that no default retention is applied. */
+  private @Nullable TopicConfig topicConfig;
+
+  /** Entries up to this index were read from disk, so the age of their transactions is unknown. */
+  private long lastRecoveredIndex = Long.MAX_VALUE;
+
+  /**
+   * A producer without sequence state is admitted only by a check that started after this replica
+   * last dropped any. An older answer could admit a retransmission from a dropped epoch, which
+   * would be appended again and found committed.
+   */
+  private long minCheckId;
+
+  private Partition(BrokerContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+    this.state = new PartitionState(new byte[0], 0, 0);
+    this.segmentHeads = new SegmentHeads(replica);
+    this.reader = new PartitionReader(this, replica, segmentHeads);
+    this.retention = new Retention(this, replica, segmentHeads);
+  }
+
+  static Partition openPartition(
+      BrokerContext context, ReplicaHost host, int groupId, List<ReplicaId> initialVoters) {
+    Partition partition =
+        host.openReplica(
+                groupId, initialVoters, replica -> new Partition(context, replica).new Machine())
+            .getPartition();
+    partition.lastRecoveredIndex = partition.replica.getLastIndex();
+    return partition;
+  }
+
+  public int getGroupId() {
+    return replica.getGroupId();
+  }
+
+  /** Returns whether this replica serves writes and reads. */
+  public boolean isLeader() {
+    return getLeader() != null;
+  }
+
+  /** Returns the Raft term, which is the leader epoch while {@link #isLeader}. */
+  public int getLeaderEpoch() {
+    return Math.toIntExact(replica.getTerm());
+  }
+
+  public long getLogStartOffset() {
+    return retention.getLogStartOffset();
+  }
+
+  /** Returns the first offset of an open transaction, or else the log end offset. */
+  public long getLastStableOffset() {
+    return state.getLastStableOffset();
+  }
+
+  /** Returns the offset after the last record that is fsynced on a majority. */
+  public long getLogEndOffset() {
+    return state.getNextOffset();
+  }
+
+  /**
+   * Returns whether the last stable offset has caught up with the previous leader's: every
+   * inherited transaction has an outcome, or the first without one has stayed open through several
+   * inquiries.
+   */
+  public boolean hasResolvedInheritedTransactions() {
+    return leader != null && leader.hasResolvedInheritedTransactions();
+  }
+
+  /** Answers Kafka's OffsetForLeaderEpoch, for an epoch that is not above the current one. */
+  public EpochOffset findEpochEnd(int leaderEpoch) {
+    return leaderEpoch >= getLeaderEpoch()
+        ? new EpochOffset(getLeaderEpoch(), getLogEndOffset())
+        : state.findEpochEnd(leaderEpoch);
+  }
+
+  public PartitionReader getReader() {
+    return reader;
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable KeyedLog getKeyedLog() {
+    PartitionLeader activeLeader = getLeader();
+    return activeLeader == null ? null : new KeyedLog(activeLeader, state);
+  }
+
+  /** Returns the replica, for status reports. Only the partition may append to it. */
+  public Replica getReplica() {
+    return replica;
+  }
+
+  /** Returns the transactions without a known outcome, by first offset. */
+  public List<OpenTransaction> listOpenTransactions(int maxCount) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    return state.getOpenTransactions().stream()
+        .limit(maxCount)
+        .map(
+            transaction ->
+                new OpenTransaction(
+                    transaction.id,
+                    getGroupId(),
+                    transaction.getFirstOffset(),
+                    TimeUnit.NANOSECONDS.toMillis(nowNanos - transaction.openNanos)))
+        .toList();
+  }
+
+  PartitionState getState() {
+    return state;
+  }
+
+  void configureTopic(TopicMetadata topic) {
+    Map<String, String> configs = topic.configs();
+    topicConfig = configs.isEmpty() ? TopicConfig.DEFAULT : TopicConfig.parse(configs);
+    isInternal = topic.name().equals(CONSUMER_OFFSETS_TOPIC);
+    // Kafka's default limit is too low for a batch that holds a native record of the largest size.
+    maxNativeBatchBytes =
+        configs.containsKey("max.message.bytes")
+            ? topicConfig.maxMessageBytes()
+            : Limits.MAX_BATCH_BYTES;
+  }
+
+  boolean isInternal() {
+    return isInternal;
+  }
+
+  /** A leader was appointed by current metadata, so it has its topic's settings. */
+  int getMaxBatchBytes(boolean isNative) {
+    return isNative ? maxNativeBatchBytes : Objects.requireNonNull(topicConfig).maxMessageBytes();
+  }
+
+  void runMaintenance(long nowNanos) {
+    if (topicConfig != null) {
+      retention.applyRetention(context.loop().getWallClockMillis(), topicConfig);
+    }
+    PartitionLeader activeLeader = getLeader();
+    if (activeLeader != null) {
+      activeLeader.sweepProducers(nowNanos);
+    }
+  }
+
+  @Nullable PartitionLeader getLeader() {
+    return leader != null && leader.isActive() ? leader : null;
+  }
+
+  long getMinCheckId() {
+    return minCheckId;
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
+  }
+
+  /** Takes an outcome from the state log. It may be early, late or repeated. */
+  void recordOutcome(TransactionId transactionId, boolean committed) {
+    long previousStableOffset = state.getLastStableOffset();
+    PartitionTransaction transaction = state.recordOutcome(transactionId, committed);
+    if (transaction == null) {
+      if (!committed) {
+        context.monitor().recordEarlyAbort(transactionId);
+      }
+    } else if (leader != null) {
+      leader.queueMarker(transaction);
+      leader.reportOutcome(transaction);
+      if (transaction.getFirstOffset() == previousStableOffset) {
+        notifyChange();
+      }
+    }
+  }
+
+  void notifyChange() {
+    if (!isChangeQueued) {
+      isChangeQueued = true;
+      context.changeSink().accept(this);
+    }
+  }
+
+  void clearChange() {
+    isChangeQueued = false;
+  }
+
+  void markDeleted(ErrorCode pendingWriteError) {
+    isDeleted = true;
+    segmentHeads.close();
+    closeLeader(pendingWriteError);
+  }
+
+  private void closeLeader(ErrorCode pendingWriteError) {
+    PartitionLeader closedLeader = leader;
+    leader = null;
+    if (closedLeader != null) {
+      closedLeader.close(pendingWriteError);
+    }
+    notifyChange();
+  }
+
+  private void applyWrite(long index, long term, WriteEntry write) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    PartitionTransaction opened = state.applyWrite(write, term, nowNanos);
+    if (opened != null && index <= lastRecoveredIndex) {
+      opened.limitDeadline(getRecoveredDeadlineNanos());
+    }
+    PartitionLeader writer = leader;
+    if (writer == null || writer.getLeaderEpoch() != term) {
+      return;
+    }
+    writer.completeWrite(index, write);
+    if (opened == null) {
+      if (write.getKind() == WriteKind.KEYED_TRANSACTIONAL) {
+        writer.reportOutcome(state.findTransaction(write.getTransactionId()));
+      }
+      notifyChange();
+    } else if (context.monitor().isKnownAborted(opened.id)) {
+      recordOutcome(opened.id, /* committed= */ false);
+    } else {
+      context.monitor().watchTransaction(writer, opened, /* expectsPush= */ opened.isNative);
+    }
+  }
+
+  private void applyControlEntry(ControlEntry entry) {
+    if (entry instanceof ControlEntry.Markers markers) {
+      markers.committed().forEach(id -> state.applyMarker(id, /* committed= */ true));
+      markers.aborted().forEach(id -> state.applyMarker(id, /* committed= */ false));
+    } else if (entry instanceof ControlEntry.RemainingTimeout timeout) {
+      PartitionTransaction transaction = state.findTransaction(timeout.transactionId());
+      if (transaction != null) {
+        transaction.limitDeadline(
+            context.loop().getMonotonicNanos()
+                + TimeUnit.MILLISECONDS.toNanos(timeout.timeoutMillis()));
+      }
+    } else if (entry instanceof ControlEntry.DropProducers drop) {
+      drop.producers().forEach(state::dropProducer);
+      minCheckId = context.producers().getNextCheckId();
+    }
+  }
+
+  private long getRecoveredDeadlineNanos() {
+    return context.loop().getMonotonicNanos()
+        + context.config().recoveredTransactionTimeout().toNanos();
+  }
+
+  /** The replica's callbacks, kept out of the partition's public methods. */
+  private final class Machine implements StateMachine {
+
+    Partition getPartition() {
+      return Partition.this;
+    }
+
+    @Override
+    public void applyEntry(long index, long term, byte[] payload) {
+      if (ControlEntry.isControlEntry(payload)) {
+        applyControlEntry(ControlEntry.decodeEntry(payload));
+      } else {
+        applyWrite(index, term, new WriteEntry(payload));
+      }
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+      return state.createSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(long index, byte[] snapshot) {
+      closeLeader(ErrorCode.NOT_LEADER);
+      state =
+          new PartitionState(
+              snapshot, context.loop().getMonotonicNanos(), getRecoveredDeadlineNanos());
+      if (snapshot.length > 0) {
+        minCheckId = context.producers().getNextCheckId();
+      }
+      segmentHeads.clearCache();
+      context.loop().execute(retention::loadLogStartOffset);
+    }
+
+    @Override
+    public void onLeadershipGained() {
+      leader = new PartitionLeader(context, replica, Partition.this, state);
+      leader.inheritTransactions();
+      notifyChange();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      closeLeader(ErrorCode.NOT_LEADER);
+    }
+
+    @Override
+    public long getNextOffset() {
+      return state.getNextOffset();
+    }
+
+    @Override
+    public long getMaxTimestamp() {
+      return state.getMaxTimestamp();
+    }
+  }
+}

@@ -1,0 +1,296 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.raft.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's write path during one leader epoch. It begins when every earlier entry is applied,
+ * so its view of the log is the applied state plus its own pending writes.
+ */
+final class PartitionLeader {
+  private static final int MAX_ITEMS_PER_CONTROL_ENTRY = 10_000;
+
+  private final BrokerContext context;
+  private final Replica replica;
+  private final Partition partition;
+  private final PartitionState state;
+  private final int leaderEpoch;
+  private final long startNanos;
+
+  /** In index order. */
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+
+  /** The sequence state after the pending writes, for the producers that have any. */
+  private final Long2ObjectHashMap<SequenceState> pendingSequences = new Long2ObjectHashMap<>();
+
+  private final ArrayDeque<PartitionTransaction> unmarkedTransactions = new ArrayDeque<>();
+  private long nextOffset;
+  private long lastWriteIndex;
+  private boolean isClosed;
+  private KeyedLog.OutcomeListener outcomeListener = (transactionId, committed) -> {};
+
+  /** The previous leader's last stable offset was at most this. */
+  private long inheritedEndOffset;
+
+  private long nextProducerSweepNanos;
+  private long expirationSampleNanos;
+  private long expirationSampleOffset;
+
+  /** A write, or a duplicate of one, that is acknowledged when {@code index} is applied. */
+  private record PendingWrite(long index, long baseOffset, WriteCallback callback) {}
+
+  PartitionLeader(
+      BrokerContext context, Replica replica, Partition partition, PartitionState state) {
+    this.context = context;
+    this.replica = replica;
+    this.partition = partition;
+    this.state = state;
+    this.leaderEpoch = Math.toIntExact(replica.getTerm());
+    this.startNanos = context.loop().getActiveNanos();
+    this.nextOffset = state.getNextOffset();
+    this.inheritedEndOffset = nextOffset;
+    this.expirationSampleNanos = context.loop().getMonotonicNanos();
+    this.expirationSampleOffset = nextOffset;
+    // A random phase spreads the sweeps of partitions that gained their leaders together.
+    long recheckNanos = context.config().producerRecheckInterval().toNanos();
+    this.nextProducerSweepNanos =
+        expirationSampleNanos + context.loop().getRandom().nextLong(recheckNanos);
+  }
+
+  /** Takes over the transactions that have no marker. */
+  void inheritTransactions() {
+    state.getDecidedTransactions().forEach(this::queueMarker);
+    for (PartitionTransaction transaction : state.getOpenTransactions()) {
+      context.monitor().watchTransaction(this, transaction, /* expectsPush= */ false);
+    }
+  }
+
+  /** The replica may report the loss of leadership later than it happens. */
+  boolean isActive() {
+    return !isClosed && replica.isLeader() && replica.getTerm() == leaderEpoch;
+  }
+
+  int getGroupId() {
+    return replica.getGroupId();
+  }
+
+  int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  boolean hasResolvedInheritedTransactions() {
+    return state.getLastStableOffset() >= inheritedEndOffset;
+  }
+
+  /** Notes that a transaction is still open, so the previous leader had not passed it either. */
+  void confirmOpen(PartitionTransaction transaction) {
+    if (transaction.getFirstOffset() < inheritedEndOffset) {
+      inheritedEndOffset = transaction.getFirstOffset();
+      partition.notifyChange();
+    }
+  }
+
+  /** Returns a producer's sequence state, including its pending writes. */
+  @Nullable SequenceState getSequenceState(long producerId) {
+    SequenceState pending = pendingSequences.get(producerId);
+    return pending != null ? pending : state.sequences.getState(producerId);
+  }
+
+  /**
+   * Appends, acknowledges as a duplicate, or refuses a write of an admitted producer.
+   *
+   * @param previous the result of {@link #getSequenceState}
+   */
+  void handleWrite(WriteRequest request, @Nullable SequenceState previous) {
+    if (pendingWrites.size() >= context.config().maxPendingWrites()) {
+      request.refuse(ErrorCode.OVERLOADED);
+      return;
+    }
+    if (!request.kind().isSequenced()) {
+      appendWrite(request, 0, null);
+      return;
+    }
+    int epoch = request.transactionId().epoch();
+    if (previous != null && epoch < previous.epoch()) {
+      request.refuse(ErrorCode.PRODUCER_FENCED);
+    } else if (previous != null && epoch == previous.epoch()) {
+      continueEpoch(request, previous);
+    } else if (previous == null && state.sequences.getSize() >= context.config().maxProducers()) {
+      request.refuse(ErrorCode.LIMIT_EXCEEDED);
+    } else if (request.sequence() == request.lowestPendingSequence()
+        || (previous == null
+            && request.kind() == WriteKind.IDEMPOTENT
+            && state.hasExpiredProducers())) {
+      appendWrite(request, request.sequence(), null);
+    } else {
+      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+    }
+  }
+
+  private void continueEpoch(WriteRequest request, SequenceState previous) {
+    long sequence = request.sequence();
+    if (request.kind() == WriteKind.IDEMPOTENT) {
+      // Kafka's sequences wrap at 2^31; choose the congruent value nearest to the expected one.
+      sequence = previous.nextSequence() + ((int) (sequence - previous.nextSequence()) << 1 >> 1);
+    }
+    long endSequence =
+        sequence + request.kind().getSequenceCount(RecordBatches.getRecordCount(request.batch()));
+    if (sequence == Math.max(previous.nextSequence(), request.lowestPendingSequence())) {
+      appendWrite(request, sequence, previous);
+    } else if (sequence < previous.firstSequence()) {
+      request.refuse(ErrorCode.WRITE_REJECTED);
+    } else if (endSequence > previous.nextSequence()) {
+      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+    } else {
+      acknowledgeDuplicate(
+          request,
+          endSequence == previous.nextSequence()
+              ? previous.lastBaseOffset()
+              : WriteCallback.UNKNOWN_OFFSET);
+    }
+  }
+
+  private void acknowledgeDuplicate(WriteRequest request, long baseOffset) {
+    if (pendingSequences.containsKey(request.getProducerId())) {
+      pendingWrites.add(new PendingWrite(lastWriteIndex, baseOffset, request.callback()));
+    } else {
+      request.callback().onComplete(ErrorCode.NONE, baseOffset);
+    }
+  }
+
+  private void appendWrite(WriteRequest request, long sequence, @Nullable SequenceState previous) {
+    ErrorCode error = replica.getAppendError();
+    if (error == ErrorCode.NONE
+        && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions()) {
+      error = ErrorCode.OVERLOADED;
+    }
+    if (error != ErrorCode.NONE) {
+      request.refuse(error);
+      return;
+    }
+    long baseOffset = nextOffset;
+    int recordCount = RecordBatches.getRecordCount(request.batch());
+    nextOffset += recordCount;
+    lastWriteIndex =
+        replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
+    pendingWrites.add(new PendingWrite(lastWriteIndex, baseOffset, request.callback()));
+    if (request.kind().isSequenced()) {
+      int epoch = request.transactionId().epoch();
+      int sequenceCount = request.kind().getSequenceCount(recordCount);
+      pendingSequences.put(
+          request.getProducerId(),
+          SequenceState.advanceState(previous, epoch, sequence, sequenceCount, baseOffset));
+    }
+  }
+
+  /** Acknowledges a write of this leader epoch that has been applied. */
+  void completeWrite(long index, WriteEntry write) {
+    SequenceState pending = pendingSequences.get(write.getProducerId());
+    if (pending != null && pending.lastBaseOffset() == write.getBaseOffset()) {
+      pendingSequences.remove(write.getProducerId());
+    }
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().index() <= index) {
+      PendingWrite completed = pendingWrites.removeFirst();
+      completed.callback().onComplete(ErrorCode.NONE, completed.baseOffset());
+    }
+  }
+
+  void setOutcomeListener(KeyedLog.OutcomeListener listener) {
+    outcomeListener = listener;
+  }
+
+  /** Tells the outcome listener about {@code transaction}, unless it is open. */
+  void reportOutcome(@Nullable PartitionTransaction transaction) {
+    if (transaction != null && transaction.status != PartitionTransaction.Status.OPEN) {
+      outcomeListener.onOutcome(
+          transaction.id, transaction.status == PartitionTransaction.Status.COMMITTED);
+    }
+  }
+
+  void queueMarker(PartitionTransaction transaction) {
+    if (unmarkedTransactions.isEmpty()) {
+      context.markerSink().accept(this);
+    }
+    unmarkedTransactions.add(transaction);
+  }
+
+  /** Appends the queued markers, many to an entry. No reader waits for them. */
+  void flushMarkers() {
+    while (!unmarkedTransactions.isEmpty()) {
+      List<TransactionId> committed = new ArrayList<>();
+      List<TransactionId> aborted = new ArrayList<>();
+      for (int count = Math.min(unmarkedTransactions.size(), MAX_ITEMS_PER_CONTROL_ENTRY);
+          count > 0;
+          count--) {
+        PartitionTransaction transaction = unmarkedTransactions.removeFirst();
+        (transaction.status == PartitionTransaction.Status.COMMITTED ? committed : aborted)
+            .add(transaction.id);
+      }
+      appendControlEntry(new ControlEntry.Markers(committed, aborted));
+    }
+  }
+
+  void appendControlEntry(ControlEntry entry) {
+    if (isActive()) {
+      replica.appendEntryLazily(entry.encodeEntry());
+    }
+  }
+
+  /** Drops the sequence state of fenced and expired producers, once per recheck interval. */
+  void sweepProducers(long nowNanos) {
+    if (nowNanos < nextProducerSweepNanos) {
+      return;
+    }
+    nextProducerSweepNanos = nowNanos + context.config().producerRecheckInterval().toNanos();
+    long expiredOffset = advanceExpirationSample(nowNanos);
+    List<ProducerEpoch> droppedProducers = new ArrayList<>();
+    state.sequences.visitProducers(
+        (producerId, sequenceState) -> {
+          ProducerEpoch producer = new ProducerEpoch(producerId, sequenceState.epoch());
+          boolean isObsolete =
+              producerId < 0
+                  ? sequenceState.lastBaseOffset() < expiredOffset
+                  : context.producers().pollFenced(producer);
+          if (isObsolete && !pendingSequences.containsKey(producerId)) {
+            droppedProducers.add(producer);
+          }
+        });
+    if (!droppedProducers.isEmpty()) {
+      appendControlEntry(new ControlEntry.DropProducers(droppedProducers));
+    }
+  }
+
+  /** Returns an offset below which every write is older than the idempotent producer expiration. */
+  private long advanceExpirationSample(long nowNanos) {
+    if (nowNanos - expirationSampleNanos
+        < context.config().idempotentProducerExpiration().toNanos()) {
+      return 0;
+    }
+    long expiredOffset = expirationSampleOffset;
+    expirationSampleNanos = nowNanos;
+    expirationSampleOffset = state.getNextOffset();
+    return expiredOffset;
+  }
+
+  /** Fails the pending writes with {@code error}. */
+  void close(ErrorCode error) {
+    isClosed = true;
+    while (!pendingWrites.isEmpty()) {
+      pendingWrites.removeFirst().callback().onComplete(error, WriteCallback.UNKNOWN_OFFSET);
+    }
+  }
+}

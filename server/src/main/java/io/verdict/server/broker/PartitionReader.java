@@ -1,0 +1,315 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.server.broker.ReadResult.Status;
+import io.verdict.server.broker.SegmentHeads.AbortedRange;
+import io.verdict.server.raft.LogReader;
+import io.verdict.server.raft.LogReader.EntryRange;
+import io.verdict.server.raft.Replica;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a partition's committed records below its last stable offset. A read returns at least one
+ * batch, if there is one, whatever its size limit. Callbacks run on the event loop, possibly during
+ * the call.
+ */
+public final class PartitionReader {
+  private static final int MIN_DISK_READ_BYTES = 64 << 10;
+  private static final long NOT_CACHED = -1;
+
+  private final Partition partition;
+  private final Replica replica;
+  private final SegmentHeads segmentHeads;
+
+  /**
+   * The result of a search by timestamp.
+   *
+   * @param offset -1, like the other values, if no committed record reaches the timestamp
+   */
+  public record TimestampOffset(Status status, long offset, long timestamp, int leaderEpoch) {
+    private static TimestampOffset createAbsent(Status status) {
+      return new TimestampOffset(status, -1, -1, -1);
+    }
+  }
+
+  PartitionReader(Partition partition, Replica replica, SegmentHeads segmentHeads) {
+    this.partition = partition;
+    this.replica = replica;
+    this.segmentHeads = segmentHeads;
+  }
+
+  /** Reads from memory only. Returns null if the read needs the disk. */
+  public @Nullable ReadResult readCachedBatches(long offset, int maxBytes) {
+    if (partition.isDeleted()) {
+      return ReadResult.createEmpty(Status.UNAVAILABLE, offset);
+    }
+    if (offset < partition.getLogStartOffset()) {
+      return ReadResult.createEmpty(Status.OFFSET_OUT_OF_RANGE, offset);
+    }
+    if (offset >= partition.getLastStableOffset()) {
+      return ReadResult.createEmpty(Status.OK, offset);
+    }
+    AbortedRange range = getRecentAbortedRange();
+    return range.containsOffset(offset) ? collectCachedBatches(offset, maxBytes, range) : null;
+  }
+
+  /** Reads from memory if possible, and otherwise from disk without blocking the event loop. */
+  public void readBatches(long offset, int maxBytes, Consumer<ReadResult> callback) {
+    ReadResult cached = readCachedBatches(offset, maxBytes);
+    if (cached != null) {
+      callback.accept(cached);
+    } else {
+      readStoredEntries(offset, maxBytes, callback);
+    }
+  }
+
+  /** Finds the first committed record whose timestamp is at least {@code timestamp}. */
+  public void findOffsetByTimestamp(long timestamp, Consumer<TimestampOffset> callback) {
+    if (partition.isDeleted()) {
+      callback.accept(TimestampOffset.createAbsent(Status.UNAVAILABLE));
+      return;
+    }
+    long endOffset = partition.getLastStableOffset();
+    if (timestamp > partition.getState().getMaxTimestamp()
+        || partition.getLogStartOffset() >= endOffset) {
+      callback.accept(TimestampOffset.createAbsent(Status.OK));
+      return;
+    }
+    Consumer<@Nullable List<WriteEntry>> onWrites =
+        writes -> {
+          if (writes == null) {
+            callback.accept(TimestampOffset.createAbsent(Status.UNAVAILABLE));
+          } else {
+            long offset = writes.isEmpty() ? endOffset : writes.get(0).getBaseOffset();
+            new TimestampScan(timestamp, endOffset, callback).scanFrom(offset);
+          }
+        };
+    replica
+        .getLog()
+        .readEntriesFromTimestamp(
+            timestamp,
+            MIN_DISK_READ_BYTES,
+            range -> extractWrites(range, 0, MIN_DISK_READ_BYTES, onWrites));
+  }
+
+  private AbortedRange getRecentAbortedRange() {
+    return new AbortedRange(partition.getState().abortedBatches, partition.getLastStableOffset());
+  }
+
+  private @Nullable ReadResult collectCachedBatches(long offset, int maxBytes, AbortedRange range) {
+    LogReader log = replica.getLog();
+    BatchCollector collector = new BatchCollector(offset, maxBytes, range);
+    long appliedIndex = replica.getAppliedIndex();
+    for (long index = findCachedIndex(offset); index <= appliedIndex; index++) {
+      LogEntry entry = log.getCachedEntry(index);
+      if (entry == null) {
+        break;
+      }
+      WriteEntry write = WriteEntry.findWrite(entry);
+      if (write != null && !collector.addWrite(write)) {
+        break;
+      }
+    }
+    return collector.nextOffset > offset ? collector.getResult() : null;
+  }
+
+  /**
+   * Returns the index of the first cached write that ends above {@code offset}. The search gallops
+   * back from the tail, so its cost is logarithmic in the consumer's lag and it needs no index.
+   */
+  private long findCachedIndex(long offset) {
+    long high = replica.getAppliedIndex();
+    long low = high - 1;
+    for (long step = 2; getCachedEndOffset(low) > offset; step *= 2) {
+      high = low;
+      low -= step;
+    }
+    while (high - low > 1) {
+      long middle = low + (high - low) / 2;
+      if (getCachedEndOffset(middle) > offset) {
+        high = middle;
+      } else {
+        low = middle;
+      }
+    }
+    return high;
+  }
+
+  /** Returns the end offset of the last write at or before {@code lastIndex}. */
+  private long getCachedEndOffset(long lastIndex) {
+    LogReader log = replica.getLog();
+    for (long index = lastIndex; index > log.getBaseIndex(); index--) {
+      LogEntry entry = log.getCachedEntry(index);
+      if (entry == null) {
+        break;
+      }
+      WriteEntry write = WriteEntry.findWrite(entry);
+      if (write != null) {
+        return write.getEndOffset();
+      }
+    }
+    return NOT_CACHED;
+  }
+
+  private void readStoredEntries(long offset, int maxBytes, Consumer<ReadResult> callback) {
+    int readBytes = Math.max(maxBytes, MIN_DISK_READ_BYTES);
+    Consumer<@Nullable List<WriteEntry>> onWrites =
+        writes -> {
+          if (writes == null) {
+            callback.accept(createFailure(offset));
+          } else {
+            readAbortedRange(
+                offset, range -> callback.accept(collectBatches(writes, offset, maxBytes, range)));
+          }
+        };
+    replica
+        .getLog()
+        .readEntriesFromOffset(
+            offset, readBytes, range -> extractWrites(range, offset, readBytes, onWrites));
+  }
+
+  /**
+   * Reports the writes in {@code range} that end above {@code offset}, and reads on while there are
+   * none. Reports null if a read fails.
+   */
+  private void extractWrites(
+      @Nullable EntryRange range,
+      long offset,
+      int readBytes,
+      Consumer<@Nullable List<WriteEntry>> callback) {
+    if (range == null || partition.isDeleted()) {
+      callback.accept(null);
+      return;
+    }
+    List<WriteEntry> writes = new ArrayList<>();
+    for (LogEntry entry : range.entries()) {
+      WriteEntry write = WriteEntry.findWrite(entry);
+      if (write != null && write.getEndOffset() > offset) {
+        writes.add(write);
+      }
+    }
+    long nextIndex = range.firstIndex() + range.entries().size();
+    if (writes.isEmpty() && !range.entries().isEmpty() && nextIndex <= replica.getAppliedIndex()) {
+      replica
+          .getLog()
+          .readEntries(
+              nextIndex, readBytes, next -> extractWrites(next, offset, readBytes, callback));
+    } else {
+      callback.accept(writes);
+    }
+  }
+
+  private void readAbortedRange(long offset, Consumer<@Nullable AbortedRange> callback) {
+    AbortedRange recent = getRecentAbortedRange();
+    if (offset >= recent.batches().getStartOffset()) {
+      callback.accept(recent);
+    } else {
+      segmentHeads.readAbortedRange(offset, callback);
+    }
+  }
+
+  private ReadResult collectBatches(
+      List<WriteEntry> writes, long offset, int maxBytes, @Nullable AbortedRange range) {
+    if (range == null) {
+      return createFailure(offset);
+    }
+    BatchCollector collector = new BatchCollector(offset, maxBytes, range);
+    for (WriteEntry write : writes) {
+      if (!collector.addWrite(write)) {
+        break;
+      }
+    }
+    return collector.nextOffset > offset ? collector.getResult() : createFailure(offset);
+  }
+
+  private ReadResult createFailure(long offset) {
+    boolean isExpired = offset < partition.getLogStartOffset();
+    return ReadResult.createEmpty(
+        isExpired ? Status.OFFSET_OUT_OF_RANGE : Status.UNAVAILABLE, offset);
+  }
+
+  /** Collects consecutive writes from an offset, and omits the aborted ones. */
+  private static final class BatchCollector {
+    private final int maxBytes;
+    private final AbortedRange range;
+    private final List<ByteBuffer> batches = new ArrayList<>();
+    private int sizeBytes;
+    private long nextOffset;
+
+    BatchCollector(long offset, int maxBytes, AbortedRange range) {
+      this.nextOffset = offset;
+      this.maxBytes = maxBytes;
+      this.range = range;
+    }
+
+    /** Returns false if the read ends before {@code write}. */
+    boolean addWrite(WriteEntry write) {
+      long baseOffset = write.getBaseOffset();
+      if (baseOffset > nextOffset || baseOffset >= range.endOffset()) {
+        return false;
+      }
+      if (!range.batches().isAborted(baseOffset)) {
+        if (!batches.isEmpty() && write.getBatchSize() > maxBytes - sizeBytes) {
+          return false;
+        }
+        batches.add(write.getBatch());
+        sizeBytes += write.getBatchSize();
+      }
+      nextOffset = write.getEndOffset();
+      return true;
+    }
+
+    ReadResult getResult() {
+      return new ReadResult(Status.OK, batches, sizeBytes, nextOffset);
+    }
+  }
+
+  /** Scans committed records, because the log's timestamp index also covers aborted ones. */
+  private final class TimestampScan {
+    private final long timestamp;
+    private final long endOffset;
+    private final Consumer<TimestampOffset> callback;
+
+    TimestampScan(long timestamp, long endOffset, Consumer<TimestampOffset> callback) {
+      this.timestamp = timestamp;
+      this.endOffset = endOffset;
+      this.callback = callback;
+    }
+
+    void scanFrom(long offset) {
+      long startOffset = Math.max(offset, partition.getLogStartOffset());
+      if (startOffset >= endOffset) {
+        callback.accept(TimestampOffset.createAbsent(Status.OK));
+      } else {
+        // A stored read always completes in a later iteration, which bounds the work per iteration.
+        readStoredEntries(startOffset, 1 << 20, this::scanBatches);
+      }
+    }
+
+    private void scanBatches(ReadResult result) {
+      if (result.status() != Status.OK) {
+        callback.accept(TimestampOffset.createAbsent(Status.UNAVAILABLE));
+        return;
+      }
+      for (ByteBuffer batch : result.batches()) {
+        if (batch.getLong(RecordBatches.MAX_TIMESTAMP) < timestamp) {
+          continue;
+        }
+        for (var record : MemoryRecords.readableRecords(batch).records()) {
+          if (record.timestamp() >= timestamp) {
+            int leaderEpoch = batch.getInt(RecordBatches.LEADER_EPOCH);
+            callback.accept(
+                new TimestampOffset(Status.OK, record.offset(), record.timestamp(), leaderEpoch));
+            return;
+          }
+        }
+      }
+      scanFrom(result.nextOffset());
+    }
+  }
+}

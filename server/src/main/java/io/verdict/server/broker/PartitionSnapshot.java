@@ -1,0 +1,53 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.List;
+
+/** The stored form of {@link PartitionState}. The tag is the format version. */
+sealed interface PartitionSnapshot {
+  Codec<PartitionSnapshot> CODEC = Codec.of(PartitionSnapshot.class);
+
+  /**
+   * The first format.
+   *
+   * @param leaderEpochs the first offset of each leader epoch that has records
+   * @param abortedDeltas complete from {@code abortedStartOffset} up to the first offset of {@code
+   *     transactions}
+   * @param transactions those without a marker, by first offset
+   */
+  @Tag(1)
+  record Version1(
+      long nextOffset,
+      long maxTimestamp,
+      List<EpochOffset> leaderEpochs,
+      long abortedStartOffset,
+      long[] abortedDeltas,
+      List<Transaction> transactions,
+      long[] sequenceTable,
+      boolean hasExpiredProducers,
+      List<KeyedRecords.KeyedRecord> keyedRecords,
+      List<byte[]> unstableKeyedWrites)
+      implements PartitionSnapshot {
+
+    long getFirstUnmarkedOffset() {
+      return transactions.isEmpty() ? nextOffset : transactions.get(0).baseOffsets()[0];
+    }
+
+    AbortedBatches decodeAbortedBatches() {
+      return new AbortedBatches(abortedStartOffset, abortedDeltas);
+    }
+  }
+
+  /** A transaction and the base offsets of its batches. */
+  record Transaction(TransactionId id, boolean isNative, long[] baseOffsets) {}
+
+  /** An empty array is the initial state. */
+  static Version1 decodeSnapshot(byte[] data) {
+    return data.length == 0
+        ? new Version1(
+            0, -1, List.of(), 0, new long[0], List.of(), new long[0], false, List.of(), List.of())
+        : (Version1) CODEC.decode(data);
+  }
+}

@@ -1,0 +1,272 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.PartitionTransaction.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that results from a partition's committed entries, plus the outcomes that this replica
+ * has learned ahead of their markers. An outcome never changes, so using it early is safe.
+ */
+final class PartitionState {
+  final SequenceTable sequences;
+  final AbortedBatches abortedBatches;
+  final KeyedRecords keyedRecords;
+
+  /** By first offset. The first one holds the last stable offset. */
+  private final Map<TransactionId, PartitionTransaction> openTransactions = new LinkedHashMap<>();
+
+  /** Transactions with a known outcome whose marker has not been applied. */
+  private final Map<TransactionId, PartitionTransaction> decidedTransactions =
+      new LinkedHashMap<>();
+
+  /** The first offset of each leader epoch that has records. */
+  private final ArrayDeque<EpochOffset> leaderEpochs;
+
+  private long nextOffset;
+  private long maxTimestamp;
+  private boolean hasExpiredProducers;
+
+  /** Restores {@code snapshotData}, and gives its transactions {@code deadlineNanos}. */
+  PartitionState(byte[] snapshotData, long nowNanos, long deadlineNanos) {
+    PartitionSnapshot.Version1 snapshot = PartitionSnapshot.decodeSnapshot(snapshotData);
+    nextOffset = snapshot.nextOffset();
+    maxTimestamp = snapshot.maxTimestamp();
+    leaderEpochs = new ArrayDeque<>(snapshot.leaderEpochs());
+    abortedBatches = snapshot.decodeAbortedBatches();
+    sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
+    keyedRecords = new KeyedRecords(snapshot.keyedRecords(), snapshot.unstableKeyedWrites());
+    hasExpiredProducers = snapshot.hasExpiredProducers();
+    for (PartitionSnapshot.Transaction stored : snapshot.transactions()) {
+      openTransactions.put(
+          stored.id(),
+          new PartitionTransaction(
+              stored.id(), stored.isNative(), stored.baseOffsets(), nowNanos, deadlineNanos));
+    }
+  }
+
+  byte[] createSnapshot() {
+    List<PartitionSnapshot.Transaction> transactions = new ArrayList<>();
+    for (var group : List.of(getOpenTransactions(), getDecidedTransactions())) {
+      for (PartitionTransaction transaction : group) {
+        transactions.add(
+            new PartitionSnapshot.Transaction(
+                transaction.id, transaction.isNative, transaction.getBaseOffsets()));
+      }
+    }
+    transactions.sort(Comparator.comparingLong(transaction -> transaction.baseOffsets()[0]));
+    return PartitionSnapshot.CODEC.encode(
+        new PartitionSnapshot.Version1(
+            nextOffset,
+            maxTimestamp,
+            List.copyOf(leaderEpochs),
+            abortedBatches.getStartOffset(),
+            abortedBatches.encodeDeltas(),
+            transactions,
+            sequences.encodeTable(),
+            hasExpiredProducers,
+            keyedRecords.listRecords(),
+            keyedRecords.listUnstableWrites().stream().map(WriteEntry::getPayload).toList()));
+  }
+
+  /**
+   * Applies a write.
+   *
+   * @return the transaction that it opened, or null
+   */
+  @Nullable PartitionTransaction applyWrite(WriteEntry write, long term, long nowNanos) {
+    long baseOffset = write.getBaseOffset();
+    InvariantViolation.check(
+        baseOffset == nextOffset, "Write has baseOffset=%d, expected %d", baseOffset, nextOffset);
+    nextOffset = write.getEndOffset();
+    maxTimestamp = Math.max(maxTimestamp, write.getMaxTimestamp());
+    if (leaderEpochs.isEmpty() || leaderEpochs.getLast().leaderEpoch() != term) {
+      leaderEpochs.add(new EpochOffset(Math.toIntExact(term), baseOffset));
+    }
+    WriteKind kind = write.getKind();
+    if (kind.isSequenced()) {
+      advanceSequence(write, kind);
+    }
+    PartitionTransaction opened = kind.isTransactional() ? addToTransaction(write, nowNanos) : null;
+    if (kind.isKeyed()) {
+      keyedRecords.addWrite(write);
+      applyStableKeyedWrites();
+    }
+    return opened;
+  }
+
+  private void applyStableKeyedWrites() {
+    if (keyedRecords.hasUnstableWrites()) {
+      keyedRecords.applyStableWrites(getLastStableOffset(), abortedBatches);
+    }
+  }
+
+  private void advanceSequence(WriteEntry write, WriteKind kind) {
+    long producerId = write.getProducerId();
+    int epoch = write.getEpoch();
+    long sequence = write.getSequence();
+    SequenceState previous = sequences.getState(producerId);
+    InvariantViolation.check(
+        previous == null
+            || epoch > previous.epoch()
+            || (epoch == previous.epoch() && sequence >= previous.nextSequence()),
+        "Duplicate or fenced write in the log: producerId=%d, epoch=%d, sequence=%d",
+        producerId,
+        epoch,
+        sequence);
+    int sequenceCount = kind.getSequenceCount(write.getRecordCount());
+    sequences.putState(
+        producerId,
+        SequenceState.advanceState(
+            previous, epoch, sequence, sequenceCount, write.getBaseOffset()));
+  }
+
+  private @Nullable PartitionTransaction addToTransaction(WriteEntry write, long nowNanos) {
+    TransactionId id = write.getTransactionId();
+    long baseOffset = write.getBaseOffset();
+    PartitionTransaction transaction = findTransaction(id);
+    if (transaction != null) {
+      transaction.addBatch(baseOffset);
+      if (transaction.status == Status.ABORTED) {
+        abortedBatches.addBatch(baseOffset);
+      }
+      return null;
+    }
+    long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(write.getTimeoutMillis());
+    boolean isNative = write.getKind() == WriteKind.NATIVE;
+    transaction =
+        new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos, deadlineNanos);
+    openTransactions.put(id, transaction);
+    return transaction;
+  }
+
+  /**
+   * Records an outcome ahead of its marker.
+   *
+   * @return the transaction if it was open, otherwise null
+   */
+  @Nullable PartitionTransaction recordOutcome(TransactionId id, boolean committed) {
+    PartitionTransaction transaction = openTransactions.remove(id);
+    if (transaction != null) {
+      setOutcome(transaction, committed);
+      decidedTransactions.put(id, transaction);
+    }
+    return transaction;
+  }
+
+  void applyMarker(TransactionId id, boolean committed) {
+    PartitionTransaction transaction = decidedTransactions.remove(id);
+    if (transaction == null) {
+      transaction = openTransactions.remove(id);
+    }
+    if (transaction != null) {
+      setOutcome(transaction, committed);
+    }
+  }
+
+  private void setOutcome(PartitionTransaction transaction, boolean committed) {
+    Status status = committed ? Status.COMMITTED : Status.ABORTED;
+    if (transaction.status == status) {
+      return;
+    }
+    InvariantViolation.check(
+        transaction.status == Status.OPEN, "Outcome of %s changed to %s", transaction.id, status);
+    transaction.status = status;
+    if (!committed) {
+      for (long baseOffset : transaction.getBaseOffsets()) {
+        abortedBatches.addBatch(baseOffset);
+      }
+    }
+    applyStableKeyedWrites();
+  }
+
+  void dropProducer(ProducerEpoch producer) {
+    SequenceState state = sequences.getState(producer.producerId());
+    if (state != null && state.epoch() <= producer.epoch()) {
+      sequences.removeState(producer.producerId());
+      hasExpiredProducers |= producer.producerId() < 0;
+    }
+  }
+
+  /** Returns whether the sequence state of an idempotent producer has ever been dropped. */
+  boolean hasExpiredProducers() {
+    return hasExpiredProducers;
+  }
+
+  /** Returns a transaction that has no marker yet, or null. */
+  @Nullable PartitionTransaction findTransaction(TransactionId id) {
+    PartitionTransaction transaction = openTransactions.get(id);
+    return transaction != null ? transaction : decidedTransactions.get(id);
+  }
+
+  boolean isOpen(TransactionId id) {
+    return openTransactions.containsKey(id);
+  }
+
+  Collection<PartitionTransaction> getOpenTransactions() {
+    return openTransactions.values();
+  }
+
+  Collection<PartitionTransaction> getDecidedTransactions() {
+    return decidedTransactions.values();
+  }
+
+  int getUnmarkedTransactionCount() {
+    return openTransactions.size() + decidedTransactions.size();
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  long getMaxTimestamp() {
+    return maxTimestamp;
+  }
+
+  long getLastStableOffset() {
+    return openTransactions.isEmpty()
+        ? nextOffset
+        : openTransactions.values().iterator().next().getFirstOffset();
+  }
+
+  /** Returns the first offset of a transaction without a marker, or else the next offset. */
+  long getFirstUnmarkedOffset() {
+    long offset = getLastStableOffset();
+    for (PartitionTransaction transaction : decidedTransactions.values()) {
+      offset = Math.min(offset, transaction.getFirstOffset());
+    }
+    return offset;
+  }
+
+  /** Returns the latest epoch with records up to {@code leaderEpoch}, and the offset after them. */
+  EpochOffset findEpochEnd(int leaderEpoch) {
+    int floorEpoch = leaderEpoch;
+    for (EpochOffset start : leaderEpochs) {
+      if (start.leaderEpoch() > leaderEpoch) {
+        return new EpochOffset(floorEpoch, start.offset());
+      }
+      floorEpoch = start.leaderEpoch();
+    }
+    return new EpochOffset(floorEpoch, nextOffset);
+  }
+
+  /** Forgets the leader epochs whose records are all below {@code logStartOffset}. */
+  void trimLeaderEpochs(long logStartOffset) {
+    EpochOffset containingEpoch = null;
+    while (!leaderEpochs.isEmpty() && leaderEpochs.getFirst().offset() <= logStartOffset) {
+      containingEpoch = leaderEpochs.removeFirst();
+    }
+    if (containingEpoch != null) {
+      leaderEpochs.addFirst(containingEpoch);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
+import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's cache of the state log's answers about producer epochs, and the connection on
+ * which each producer was last seen.
+ */
+final class ProducerRegistry {
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int WAITER_OVERHEAD_BYTES = 200;
+  private static final long NO_CHECK = -1;
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final BrokerConfig config;
+  private final long recheckNanos;
+  private final long silenceTimeoutNanos;
+  private final Map<ProducerEpoch, Producer> producers = new HashMap<>();
+  private final Map<ProducerEpoch, Check> checks = new LinkedHashMap<>();
+  private long nextCheckId;
+  private long waitingBytes;
+  private long nextEvictionNanos;
+
+  /** The latest answer about an epoch. */
+  private static final class Producer {
+    String principal = "";
+    boolean isFenced;
+    long checkId = NO_CHECK;
+    long checkNanos;
+    @Nullable Connection connection;
+  }
+
+  /** An unanswered check, and the requests that wait for it in arrival order. */
+  private static final class Check {
+    final long id;
+    final long startNanos;
+    final List<Consumer<ErrorCode>> waiters = new ArrayList<>();
+    long waitingBytes;
+    long sendNanos;
+
+    Check(long id, long startNanos) {
+      this.id = id;
+      this.startNanos = startNanos;
+    }
+  }
+
+  ProducerRegistry(LoopContext context, BrokerConfig config) {
+    this.loop = context.loop();
+    this.cluster = context.cluster();
+    this.config = config;
+    this.recheckNanos = config.producerRecheckInterval().toNanos();
+    this.silenceTimeoutNanos = config.producerSilenceTimeout().toNanos();
+  }
+
+  /** Returns a value that separates the checks started so far from all later ones. */
+  long getNextCheckId() {
+    return nextCheckId;
+  }
+
+  /**
+   * Decides whether {@code principal} may write under an epoch, and if so records the connection.
+   *
+   * @param minCheckId an answer to an earlier check than this is too old
+   * @return NONE, a permanent error, or null if the caller must {@link #awaitCheck} first
+   */
+  @Nullable ErrorCode admitProducer(
+      ProducerEpoch key, String principal, @Nullable Connection connection, long minCheckId) {
+    Producer producer = producers.get(key);
+    if (producer != null && producer.isFenced) {
+      return ErrorCode.PRODUCER_FENCED;
+    }
+    if (producer == null || producer.checkId < minCheckId) {
+      return null;
+    }
+    if (!producer.principal.equals(principal)) {
+      return ErrorCode.NOT_AUTHORIZED;
+    }
+    // A request that waited for a check may come from a connection that has since been replaced.
+    if (connection != null && (producer.connection == null || connection.isOpen())) {
+      producer.connection = connection;
+    }
+    return ErrorCode.NONE;
+  }
+
+  /** Gives {@code waiter} NONE once there is a new answer about the epoch, or else an error. */
+  void awaitCheck(ProducerEpoch key, int sizeBytes, Consumer<ErrorCode> waiter) {
+    Check check = waitingBytes < config.maxWaitingBytes() ? startCheck(key) : null;
+    if (check == null) {
+      waiter.accept(ErrorCode.OVERLOADED);
+      return;
+    }
+    check.waiters.add(waiter);
+    check.waitingBytes += sizeBytes + WAITER_OVERHEAD_BYTES;
+    waitingBytes += sizeBytes + WAITER_OVERHEAD_BYTES;
+  }
+
+  /** Returns whether the epoch is known to be fenced, and starts a check if the answer is old. */
+  boolean pollFenced(ProducerEpoch key) {
+    Producer producer = producers.get(key);
+    if (producer != null && producer.isFenced) {
+      return true;
+    }
+    if (producer == null || loop.getMonotonicNanos() - producer.checkNanos >= recheckNanos) {
+      startCheck(key);
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a native producer has disconnected or fallen silent.
+   *
+   * @param leaderSinceNanos the active time at which the partition's leadership began. The producer
+   *     has one silence timeout from then to reach the new leader
+   */
+  boolean isProducerLost(ProducerEpoch key, long leaderSinceNanos) {
+    Producer producer = producers.get(key);
+    Connection connection = producer == null ? null : producer.connection;
+    long lastSeenNanos = leaderSinceNanos;
+    if (connection != null && connection.getLastReceiveNanos() >= leaderSinceNanos) {
+      if (!connection.isOpen()) {
+        return true;
+      }
+      lastSeenNanos = connection.getLastReceiveNanos();
+    }
+    return loop.getActiveNanos() - lastSeenNanos >= silenceTimeoutNanos;
+  }
+
+  void handleStatus(ProducerStatus status) {
+    ProducerEpoch key = new ProducerEpoch(status.producerId(), status.epoch());
+    Check check = checks.get(key);
+    if (check == null || check.id != status.requestId()) {
+      return;
+    }
+    switch (status.error()) {
+      case NONE, PRODUCER_FENCED -> {
+        Producer producer = producers.computeIfAbsent(key, unused -> new Producer());
+        producer.principal = status.principal();
+        producer.isFenced |= status.error() == ErrorCode.PRODUCER_FENCED;
+        producer.checkId = check.id;
+        producer.checkNanos = loop.getMonotonicNanos();
+        finishCheck(key, check, ErrorCode.NONE);
+      }
+      case UNKNOWN_PRODUCER -> finishCheck(key, check, ErrorCode.UNKNOWN_PRODUCER);
+      default -> {} // Retriable: the check is resent.
+    }
+  }
+
+  void resendChecks(int shardGroupId) {
+    checks.forEach(
+        (key, check) -> {
+          if (getHomeGroupId(key) == shardGroupId) {
+            sendCheck(key, check);
+          }
+        });
+  }
+
+  void runTimers(long nowNanos) {
+    if (!checks.isEmpty()) {
+      for (ProducerEpoch key : List.copyOf(checks.keySet())) {
+        Check check = Objects.requireNonNull(checks.get(key));
+        if (nowNanos - check.startNanos >= CHECK_TIMEOUT_NANOS) {
+          finishCheck(key, check, ErrorCode.NO_QUORUM);
+        } else if (nowNanos - check.sendNanos >= RESEND_NANOS) {
+          sendCheck(key, check);
+        }
+      }
+    }
+    if (nowNanos >= nextEvictionNanos) {
+      nextEvictionNanos = nowNanos + recheckNanos;
+      // Partition leaders renew the answers that they need at least every second interval.
+      producers.values().removeIf(producer -> nowNanos - producer.checkNanos > 4 * recheckNanos);
+    }
+  }
+
+  /** Returns the running check of the epoch, or null if there are too many producers. */
+  private @Nullable Check startCheck(ProducerEpoch key) {
+    Check check = checks.get(key);
+    if (check == null
+        && (producers.size() + checks.size() < config.maxProducers()
+            || producers.containsKey(key))) {
+      check = new Check(nextCheckId++, loop.getMonotonicNanos());
+      checks.put(key, check);
+      sendCheck(key, check);
+    }
+    return check;
+  }
+
+  private void sendCheck(ProducerEpoch key, Check check) {
+    check.sendNanos = loop.getMonotonicNanos();
+    cluster.sendToLeader(
+        getHomeGroupId(key), new CheckProducer(check.id, key.producerId(), key.epoch()));
+  }
+
+  private void finishCheck(ProducerEpoch key, Check check, ErrorCode result) {
+    checks.remove(key);
+    waitingBytes -= check.waitingBytes;
+    check.waiters.forEach(waiter -> waiter.accept(result));
+  }
+
+  private int getHomeGroupId(ProducerEpoch key) {
+    int shardCount = Objects.requireNonNull(cluster.getDescription()).shardCount();
+    return GroupIds.getShardGroupId(Shards.getHomeShard(key.producerId(), shardCount));
+  }
+}

@@ -1,0 +1,119 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.server.raft.LogReader.Segment;
+import io.verdict.server.raft.Replica;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Deletes a replica's old segments, and tracks its log start offset. */
+final class Retention {
+  private final Partition partition;
+  private final Replica replica;
+  private final SegmentHeads segmentHeads;
+  private long logStartOffset;
+  private long firstCheckMillis = Long.MAX_VALUE;
+
+  Retention(Partition partition, Replica replica, SegmentHeads segmentHeads) {
+    this.partition = partition;
+    this.replica = replica;
+    this.segmentHeads = segmentHeads;
+  }
+
+  long getLogStartOffset() {
+    return logStartOffset;
+  }
+
+  void loadLogStartOffset() {
+    if (!partition.isDeleted()) {
+      readHead(
+          replica.getLog().getSegments().get(0), head -> advanceLogStartOffset(head.baseOffset()));
+    }
+  }
+
+  /**
+   * Rolls the last segment if it is due. Deletes the oldest segments while they are expired, or
+   * while the remaining ones hold at least the retention size.
+   */
+  void applyRetention(long nowMillis, TopicConfig config) {
+    List<Segment> segments = List.copyOf(replica.getLog().getSegments());
+    segmentHeads.trimCache(segments.get(0).baseIndex());
+    loadLogStartOffset();
+    boolean isRollDue = isRollDue(segments, nowMillis, config);
+    readHead(
+        segments.get(segments.size() - 1),
+        head -> {
+          PartitionState state = partition.getState();
+          state.abortedBatches.advanceStartOffset(head.firstUnmarkedOffset());
+          if (isRollDue && head.baseOffset() < state.getNextOffset()) {
+            replica.getLog().rollSegment();
+          }
+        });
+
+    long retentionBytes = config.retentionBytes();
+    long remainingBytes = segments.stream().mapToLong(Segment::sizeBytes).sum();
+    int excessCount = 0;
+    for (Segment segment : segments.subList(0, segments.size() - 1)) {
+      remainingBytes -= segment.sizeBytes();
+      boolean exceedsSize = retentionBytes >= 0 && remainingBytes >= retentionBytes;
+      if (!exceedsSize && !isExpired(segment.lastAppendMillis(), nowMillis, config)) {
+        break;
+      }
+      excessCount++;
+    }
+    deleteSegments(segments, 1, excessCount);
+  }
+
+  /** The last segment also rolls at the retention time, because only whole segments expire. */
+  private boolean isRollDue(List<Segment> segments, long nowMillis, TopicConfig config) {
+    Segment lastSegment = segments.get(segments.size() - 1);
+    firstCheckMillis = Math.min(firstCheckMillis, nowMillis);
+    long startMillis =
+        segments.size() > 1
+            ? segments.get(segments.size() - 2).lastAppendMillis()
+            : firstCheckMillis;
+    return lastSegment.sizeBytes() >= config.segmentBytes()
+        || nowMillis - startMillis > config.segmentMillis()
+        || isExpired(Math.min(startMillis, lastSegment.lastAppendMillis()), nowMillis, config);
+  }
+
+  /** Deletes the segments before {@code index}, then before each index up to {@code lastIndex}. */
+  private void deleteSegments(List<Segment> segments, int index, int lastIndex) {
+    if (index > lastIndex) {
+      return;
+    }
+    Segment firstRetained = segments.get(index);
+    readHead(
+        firstRetained,
+        head -> {
+          // A transaction without a marker may still be open on another replica.
+          if (head.baseOffset() <= partition.getState().getFirstUnmarkedOffset()) {
+            advanceLogStartOffset(head.baseOffset());
+            replica.getLog().deleteSegmentsThrough(firstRetained.baseIndex());
+            deleteSegments(segments, index + 1, lastIndex);
+          }
+        });
+  }
+
+  private void advanceLogStartOffset(long offset) {
+    if (offset > logStartOffset) {
+      logStartOffset = offset;
+      partition.getState().trimLeaderEpochs(offset);
+    }
+  }
+
+  /** A head that cannot be read postpones the work to the next retention check. */
+  private void readHead(Segment segment, Consumer<SegmentHeads.Head> callback) {
+    segmentHeads.readHead(
+        segment.baseIndex(),
+        head -> {
+          if (head != null && !partition.isDeleted()) {
+            callback.accept(head);
+          }
+        });
+  }
+
+  private static boolean isExpired(long timeMillis, long nowMillis, TopicConfig config) {
+    return config.retentionMillis() >= 0 && nowMillis - timeMillis > config.retentionMillis();
+  }
+}

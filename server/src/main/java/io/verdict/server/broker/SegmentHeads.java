@@ -1,0 +1,133 @@
+package io.verdict.server.broker;
+
+import io.verdict.server.raft.LogReader.Segment;
+import io.verdict.server.raft.Replica;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the snapshots at the heads of a replica's segments.
+ *
+ * <p>A head lists the aborted batches below its first unmarked offset, back to the point where an
+ * earlier head's list ends. So the heap and the checkpoint hold only those of the last segment.
+ */
+final class SegmentHeads {
+  private final Replica replica;
+  private final NavigableMap<Long, Head> headsByBaseIndex = new TreeMap<>();
+  private @Nullable AbortedRange cachedRange;
+  private boolean isCachedRangeUsed;
+  private boolean isClosed;
+
+  /** The offsets of a head. Neither decreases from one segment to the next. */
+  record Head(long baseOffset, long firstUnmarkedOffset) {}
+
+  /** Aborted batches, complete from their start offset up to {@code endOffset}. */
+  record AbortedRange(AbortedBatches batches, long endOffset) {
+    boolean containsOffset(long offset) {
+      return batches.getStartOffset() <= offset && offset < endOffset;
+    }
+  }
+
+  SegmentHeads(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Reports null if the segment was deleted or is corrupt. The callback may run in this call. */
+  void readHead(long baseIndex, Consumer<@Nullable Head> callback) {
+    Head cached = headsByBaseIndex.get(baseIndex);
+    if (cached != null) {
+      callback.accept(cached);
+      return;
+    }
+    readSnapshot(
+        baseIndex,
+        snapshot -> {
+          Head head = null;
+          if (snapshot != null) {
+            head = new Head(snapshot.nextOffset(), snapshot.getFirstUnmarkedOffset());
+            headsByBaseIndex.put(baseIndex, head);
+          }
+          callback.accept(head);
+        });
+  }
+
+  /** Reports the range that contains {@code offset}, or null if it cannot be read. */
+  void readAbortedRange(long offset, Consumer<@Nullable AbortedRange> callback) {
+    if (cachedRange != null && cachedRange.containsOffset(offset)) {
+      isCachedRangeUsed = true;
+      callback.accept(cachedRange);
+    } else {
+      List<Segment> segments = List.copyOf(replica.getLog().getSegments());
+      searchSegments(segments, 0, segments.size() - 1, offset, callback);
+    }
+  }
+
+  /** Bisects for the first head whose first unmarked offset is above {@code offset}. */
+  private void searchSegments(
+      List<Segment> segments,
+      int low,
+      int high,
+      long offset,
+      Consumer<@Nullable AbortedRange> callback) {
+    if (low >= high) {
+      readSnapshot(
+          segments.get(low).baseIndex(), snapshot -> callback.accept(cacheRange(snapshot, offset)));
+      return;
+    }
+    int middle = (low + high) >>> 1;
+    readHead(
+        segments.get(middle).baseIndex(),
+        head -> {
+          if (head != null && head.firstUnmarkedOffset() > offset) {
+            searchSegments(segments, low, middle, offset, callback);
+          } else {
+            searchSegments(segments, middle + 1, high, offset, callback);
+          }
+        });
+  }
+
+  private @Nullable AbortedRange cacheRange(
+      PartitionSnapshot.@Nullable Version1 snapshot, long offset) {
+    if (snapshot == null) {
+      return null;
+    }
+    AbortedRange range =
+        new AbortedRange(snapshot.decodeAbortedBatches(), snapshot.getFirstUnmarkedOffset());
+    cachedRange = range;
+    isCachedRangeUsed = true;
+    return range.containsOffset(offset) ? range : null;
+  }
+
+  private void readSnapshot(
+      long baseIndex, Consumer<PartitionSnapshot.@Nullable Version1> callback) {
+    if (isClosed) {
+      callback.accept(null);
+      return;
+    }
+    replica.readSegmentState(
+        baseIndex,
+        data -> callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data)));
+  }
+
+  /** Frees the heads of deleted segments, and a range that was not used since the last call. */
+  void trimCache(long firstBaseIndex) {
+    headsByBaseIndex.headMap(firstBaseIndex).clear();
+    if (!isCachedRangeUsed) {
+      cachedRange = null;
+    }
+    isCachedRangeUsed = false;
+  }
+
+  void clearCache() {
+    headsByBaseIndex.clear();
+    cachedRange = null;
+  }
+
+  void close() {
+    isClosed = true;
+    clearCache();
+  }
+}

@@ -1,0 +1,27 @@
+package io.verdict.server.broker;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partition knows about the latest epoch of a producer.
+ *
+ * @param firstSequence every sequence from this one up to {@code nextSequence} is in the log. A
+ *     lower one may have been skipped, so it is never acknowledged as a duplicate
+ * @param lastBaseOffset the base offset of the latest write
+ */
+record SequenceState(int epoch, long firstSequence, long nextSequence, long lastBaseOffset) {
+
+  /** Returns the state after a write that takes {@code sequenceCount} sequence numbers. */
+  static SequenceState advanceState(
+      @Nullable SequenceState previous,
+      int epoch,
+      long sequence,
+      int sequenceCount,
+      long baseOffset) {
+    long firstSequence =
+        previous != null && previous.epoch == epoch && previous.nextSequence == sequence
+            ? previous.firstSequence
+            : sequence;
+    return new SequenceState(epoch, firstSequence, sequence + sequenceCount, baseOffset);
+  }
+}

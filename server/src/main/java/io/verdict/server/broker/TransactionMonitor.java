@@ -1,0 +1,160 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes sure that every open transaction on one event loop's partition leaders ends, whichever
+ * messages are lost.
+ *
+ * <p>All transactions are checked at the same interval, so one FIFO queue replaces their timers.
+ * Most have ended before their first check, which then costs one field read.
+ */
+final class TransactionMonitor {
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long TIMEOUT_REPLICATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MAX_EARLY_ABORTS = 4096;
+
+  /** A shard does not answer about an open transaction, so this many inquiries are the answer. */
+  private static final int UNANSWERED_INQUIRY_COUNT = 4;
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final ProducerRegistry producers;
+  private final long inquiryDelayNanos;
+  private final ArrayDeque<Watch> watches = new ArrayDeque<>();
+
+  /** Recent aborts that arrived before their write was applied. They only save an inquiry. */
+  private final Set<TransactionId> earlyAborts = new LinkedHashSet<>();
+
+  /** The timers of one transaction during one leader epoch. */
+  private static final class Watch {
+    final PartitionLeader leader;
+    final PartitionTransaction transaction;
+    long checkNanos;
+    long inquiryNanos;
+    long timeoutReplicationNanos;
+    int inquiryCount;
+    @Nullable AbortReason abortReason;
+
+    Watch(PartitionLeader leader, PartitionTransaction transaction) {
+      this.leader = leader;
+      this.transaction = transaction;
+    }
+
+    boolean isActive() {
+      return transaction.status == PartitionTransaction.Status.OPEN && leader.isActive();
+    }
+  }
+
+  TransactionMonitor(LoopContext context, BrokerConfig config, ProducerRegistry producers) {
+    this.loop = context.loop();
+    this.cluster = context.cluster();
+    this.producers = producers;
+    this.inquiryDelayNanos = config.inquiryDelay().toNanos();
+  }
+
+  /**
+   * Watches a transaction until it ends or {@code leader} is deposed.
+   *
+   * @param expectsPush whether its shard will send the outcome without being asked
+   */
+  void watchTransaction(
+      PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
+    long nowNanos = loop.getMonotonicNanos();
+    Watch watch = new Watch(leader, transaction);
+    watch.checkNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    watch.inquiryNanos = nowNanos + inquiryDelayNanos;
+    watch.timeoutReplicationNanos = transaction.openNanos + TIMEOUT_REPLICATION_NANOS;
+    watches.add(watch);
+    if (!expectsPush) {
+      sendInquiry(watch, nowNanos);
+    }
+  }
+
+  void recordEarlyAbort(TransactionId transactionId) {
+    if (earlyAborts.add(transactionId) && earlyAborts.size() > MAX_EARLY_ABORTS) {
+      earlyAborts.remove(earlyAborts.iterator().next());
+    }
+  }
+
+  boolean isKnownAborted(TransactionId transactionId) {
+    return earlyAborts.contains(transactionId);
+  }
+
+  /** Inquires about a shard's transactions, whose pushes may have been lost with its old route. */
+  void resendInquiries(int shardGroupId) {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Watch watch : watches) {
+      if (watch.isActive() && getShardGroupId(watch) == shardGroupId) {
+        watch.inquiryCount = 0;
+        sendInquiry(watch, nowNanos);
+      }
+    }
+  }
+
+  void runTimers(long nowNanos) {
+    while (!watches.isEmpty() && watches.getFirst().checkNanos <= nowNanos) {
+      Watch watch = watches.removeFirst();
+      if (watch.isActive()) {
+        checkTransaction(watch, nowNanos);
+        watch.checkNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        watches.add(watch);
+      }
+    }
+  }
+
+  private void checkTransaction(Watch watch, long nowNanos) {
+    AbortReason previousReason = watch.abortReason;
+    watch.abortReason = findAbortReason(watch, nowNanos);
+    if (nowNanos >= watch.inquiryNanos || (previousReason == null && watch.abortReason != null)) {
+      sendInquiry(watch, nowNanos);
+    }
+    if (watch.inquiryCount >= UNANSWERED_INQUIRY_COUNT) {
+      watch.leader.confirmOpen(watch.transaction);
+    }
+    if (watch.abortReason == null && nowNanos >= watch.timeoutReplicationNanos) {
+      watch.timeoutReplicationNanos = nowNanos + TIMEOUT_REPLICATION_NANOS;
+      long remainingMillis =
+          TimeUnit.NANOSECONDS.toMillis(watch.transaction.deadlineNanos - nowNanos);
+      watch.leader.appendControlEntry(
+          new ControlEntry.RemainingTimeout(watch.transaction.id, (int) remainingMillis));
+    }
+  }
+
+  private @Nullable AbortReason findAbortReason(Watch watch, long nowNanos) {
+    PartitionTransaction transaction = watch.transaction;
+    if (nowNanos >= transaction.deadlineNanos) {
+      return AbortReason.TIMED_OUT;
+    }
+    ProducerEpoch producer = new ProducerEpoch(transaction.id.producerId(), transaction.id.epoch());
+    return transaction.isNative && producers.isProducerLost(producer, watch.leader.getStartNanos())
+        ? AbortReason.PRODUCER_LOST
+        : null;
+  }
+
+  private void sendInquiry(Watch watch, long nowNanos) {
+    int shardGroupId = getShardGroupId(watch);
+    watch.inquiryNanos = nowNanos + RESEND_NANOS;
+    boolean isSent =
+        cluster.sendToLeader(
+            shardGroupId,
+            new InquireOutcome(watch.leader.getGroupId(), watch.transaction.id, watch.abortReason));
+    watch.inquiryCount = isSent && cluster.hasQuorum(shardGroupId) ? watch.inquiryCount + 1 : 0;
+  }
+
+  private static int getShardGroupId(Watch watch) {
+    return GroupIds.getShardGroupId(watch.transaction.id.shard());
+  }
+}

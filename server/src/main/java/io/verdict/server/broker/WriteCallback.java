@@ -1,0 +1,18 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+
+/** Receives the result of a write exactly once, on the event loop, possibly during the call. */
+@FunctionalInterface
+public interface WriteCallback {
+
+  /** The base offset of a refused write, or of a duplicate whose offset is no longer known. */
+  long UNKNOWN_OFFSET = -1;
+
+  /**
+   * Reports the result.
+   *
+   * @param error NONE if the write is fsynced on a majority. After NOT_LEADER it may still commit
+   */
+  void onComplete(ErrorCode error, long baseOffset);
+}

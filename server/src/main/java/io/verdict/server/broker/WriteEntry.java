@@ -1,0 +1,110 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.transaction.TransactionId;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of the log entry of a write: a fixed header, then the record batch exactly as consumers
+ * receive it. The first byte is the {@link WriteKind}, and also identifies the layout.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
+final class WriteEntry {
+  private static final int PRODUCER_ID = 1;
+  private static final int EPOCH = 9;
+  private static final int SHARD = 13;
+  private static final int TRANSACTION_SEQUENCE = 14;
+  private static final int SEQUENCE = 22;
+  private static final int TIMEOUT_MILLIS = 30;
+  private static final int BATCH = 34;
+  private static final WriteKind[] KINDS = WriteKind.values();
+
+  private final ByteBuffer payload;
+
+  WriteEntry(byte[] payload) {
+    this.payload = ByteBuffer.wrap(payload);
+  }
+
+  /** Returns the write in {@code entry}, or null if it is another kind of entry. */
+  static @Nullable WriteEntry findWrite(LogEntry entry) {
+    return entry.type() == LogEntry.Type.COMMAND && !ControlEntry.isControlEntry(entry.payload())
+        ? new WriteEntry(entry.payload())
+        : null;
+  }
+
+  /** The base offset and the leader epoch are outside the batch's checksum. */
+  static byte[] encodeWrite(WriteRequest request, long sequence, long baseOffset, int leaderEpoch) {
+    TransactionId transactionId = request.transactionId();
+    return ByteBuffer.allocate(BATCH + request.batch().length)
+        .put((byte) request.kind().ordinal())
+        .putLong(transactionId.producerId())
+        .putInt(transactionId.epoch())
+        .put((byte) transactionId.shard())
+        .putLong(transactionId.sequence())
+        .putLong(sequence)
+        .putInt(request.timeoutMillis())
+        .put(request.batch())
+        .putLong(BATCH + RecordBatches.BASE_OFFSET, baseOffset)
+        .putInt(BATCH + RecordBatches.LEADER_EPOCH, leaderEpoch)
+        .array();
+  }
+
+  byte[] getPayload() {
+    return payload.array();
+  }
+
+  WriteKind getKind() {
+    return KINDS[payload.get(0)];
+  }
+
+  long getProducerId() {
+    return payload.getLong(PRODUCER_ID);
+  }
+
+  int getEpoch() {
+    return payload.getInt(EPOCH);
+  }
+
+  TransactionId getTransactionId() {
+    return new TransactionId(
+        getProducerId(),
+        getEpoch(),
+        Byte.toUnsignedInt(payload.get(SHARD)),
+        payload.getLong(TRANSACTION_SEQUENCE));
+  }
+
+  long getSequence() {
+    return payload.getLong(SEQUENCE);
+  }
+
+  int getTimeoutMillis() {
+    return payload.getInt(TIMEOUT_MILLIS);
+  }
+
+  long getBaseOffset() {
+    return payload.getLong(BATCH + RecordBatches.BASE_OFFSET);
+  }
+
+  int getRecordCount() {
+    return payload.getInt(BATCH + RecordBatches.RECORD_COUNT);
+  }
+
+  /** Returns the offset after the last record. */
+  long getEndOffset() {
+    return getBaseOffset() + getRecordCount();
+  }
+
+  long getMaxTimestamp() {
+    return payload.getLong(BATCH + RecordBatches.MAX_TIMESTAMP);
+  }
+
+  int getBatchSize() {
+    return payload.capacity() - BATCH;
+  }
+
+  /** Returns the batch without copying it. */
+  ByteBuffer getBatch() {
+    return payload.slice(BATCH, getBatchSize());
+  }
+}

@@ -1,0 +1,265 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.message.BrokerMessage.ProducerPing;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteResponse;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Validates the writes of one event loop, admits their producers, and routes them to a leader. */
+public final class WriteHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteHandler.class);
+
+  /** Leaves room for the sequence state to advance without overflow. */
+  private static final long MAX_SEQUENCE = 1L << 62;
+
+  private static final int MAX_KAFKA_TRANSACTION_SEQUENCE = 1 << 30;
+  private static final long NO_PRODUCER_ID = -1;
+
+  private final ClusterView cluster;
+  private final ProducerRegistry producers;
+  private final Int2ObjectHashMap<Partition> partitions;
+
+  WriteHandler(
+      ClusterView cluster, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
+    this.cluster = cluster;
+    this.producers = producers;
+    this.partitions = partitions;
+  }
+
+  /**
+   * Appends a Kafka producer's batch outside a transaction. A batch with a producer id follows
+   * Kafka's sequence rules: a gap is OUT_OF_ORDER_WRITE, an older epoch is PRODUCER_FENCED, and a
+   * sequence older than the known ones is WRITE_REJECTED. A malformed batch is INVALID_REQUEST, and
+   * {@link RecordBatches#validateBatch} names its defect.
+   */
+  public void appendKafkaBatch(int groupId, byte[] batch, WriteCallback callback) {
+    Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
+    if (partition == null) {
+      return;
+    }
+    ByteBuffer header = ByteBuffer.wrap(batch);
+    long producerId = header.getLong(RecordBatches.PRODUCER_ID);
+    short epoch = header.getShort(RecordBatches.PRODUCER_EPOCH);
+    int sequence = header.getInt(RecordBatches.BASE_SEQUENCE);
+    WriteKind kind = producerId == NO_PRODUCER_ID ? WriteKind.PLAIN : WriteKind.IDEMPOTENT;
+    TransactionId producer = new TransactionId(~producerId, epoch, 0, 0);
+    WriteRequest request = new WriteRequest(kind, producer, sequence, 0, 0, batch, callback);
+    if (RecordBatches.isTransactional(batch)
+        || (kind == WriteKind.IDEMPOTENT && (producerId < 0 || epoch < 0 || sequence < 0))) {
+      request.refuse(ErrorCode.INVALID_REQUEST);
+    } else {
+      PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
+      leader.handleWrite(request, leader.getSequenceState(producer.producerId()));
+    }
+  }
+
+  /**
+   * Appends a batch of a Kafka producer that uses transaction protocol V2. Its record sequences
+   * start at 0 in each transaction, and a batch of an earlier transaction is WRITE_REJECTED.
+   *
+   * @param transactionId the transaction that the batch's producer id and epoch stand for. All
+   *     transactions of its producer epoch must use one shard
+   */
+  public void appendKafkaTransactionalBatch(
+      int groupId,
+      TransactionId transactionId,
+      int timeoutMillis,
+      String principal,
+      byte[] batch,
+      WriteCallback callback) {
+    if (admitBatch(groupId, batch, /* isNative= */ false, callback) == null) {
+      return;
+    }
+    int baseSequence = ByteBuffer.wrap(batch).getInt(RecordBatches.BASE_SEQUENCE);
+    // Each transaction has its own range of sequences, and abandons the earlier ones' writes.
+    long firstSequence = transactionId.sequence() << 32;
+    WriteRequest request =
+        new WriteRequest(
+            WriteKind.KAFKA_TRANSACTIONAL,
+            transactionId,
+            firstSequence + baseSequence,
+            firstSequence,
+            timeoutMillis,
+            batch,
+            callback);
+    if (!RecordBatches.isTransactional(batch)
+        || transactionId.sequence() >= MAX_KAFKA_TRANSACTION_SEQUENCE) {
+      request.refuse(ErrorCode.INVALID_REQUEST);
+    } else {
+      submitTransactionalWrite(groupId, request, principal, null);
+    }
+  }
+
+  /**
+   * Reports NONE if a shard can decide {@code transactionId} and {@code principal} opened its
+   * epoch. The answer may be cached, so the epoch may since have been fenced.
+   */
+  public void checkTransaction(
+      TransactionId transactionId, String principal, Consumer<ErrorCode> callback) {
+    if (isValidTransactionId(transactionId)) {
+      checkProducer(
+          new ProducerEpoch(transactionId.producerId(), transactionId.epoch()),
+          principal,
+          null,
+          callback);
+    } else {
+      callback.accept(ErrorCode.INVALID_REQUEST);
+    }
+  }
+
+  void handleNativeWrite(Connection connection, Write write) {
+    int groupId = write.groupId();
+    long sequence = write.writeSequence();
+    WriteCallback callback =
+        (error, baseOffset) ->
+            connection.send(new WriteResponse(groupId, sequence, error, baseOffset));
+    byte[] batch = write.batch();
+    if (admitBatch(groupId, batch, /* isNative= */ true, callback) == null) {
+      return;
+    }
+    WriteRequest request =
+        new WriteRequest(
+            WriteKind.NATIVE,
+            write.transactionId(),
+            sequence,
+            write.lowestPendingSequence(),
+            write.timeoutMillis(),
+            batch,
+            callback);
+    if (RecordBatches.isTransactional(batch)
+        || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
+      request.refuse(ErrorCode.INVALID_REQUEST);
+    } else {
+      submitTransactionalWrite(groupId, request, connection.getPeer().principal(), connection);
+    }
+  }
+
+  void handlePing(Connection connection, ProducerPing ping) {
+    if (cluster.getDescription() != null && ping.producerId() >= 0 && ping.epoch() >= 0) {
+      ProducerEpoch producer = new ProducerEpoch(ping.producerId(), ping.epoch());
+      checkProducer(producer, connection.getPeer().principal(), connection, error -> {});
+    }
+  }
+
+  private void checkProducer(
+      ProducerEpoch producer,
+      String principal,
+      @Nullable Connection connection,
+      Consumer<ErrorCode> callback) {
+    ErrorCode admission = producers.admitProducer(producer, principal, connection, 0);
+    if (admission != null) {
+      callback.accept(admission);
+      return;
+    }
+    producers.awaitCheck(
+        producer,
+        0,
+        error -> {
+          if (error == ErrorCode.NONE) {
+            checkProducer(producer, principal, connection, callback);
+          } else {
+            callback.accept(error);
+          }
+        });
+  }
+
+  /** Returns the partition if it is led here and accepts {@code batch}; otherwise refuses. */
+  private @Nullable Partition admitBatch(
+      int groupId, byte[] batch, boolean isNative, WriteCallback callback) {
+    Partition partition = partitions.get(groupId);
+    ErrorCode error;
+    if (partition == null || !partition.isLeader()) {
+      error = getRoutingError(groupId);
+    } else if (partition.isInternal()) {
+      error = ErrorCode.NOT_AUTHORIZED;
+    } else if (batch.length > partition.getMaxBatchBytes(isNative)) {
+      error = ErrorCode.LIMIT_EXCEEDED;
+    } else {
+      String defect = RecordBatches.validateBatch(batch);
+      if (defect == null) {
+        return partition;
+      }
+      LOG.debug("Refusing a write to group {}: {}", groupId, defect);
+      error = ErrorCode.INVALID_REQUEST;
+    }
+    callback.onComplete(error, WriteCallback.UNKNOWN_OFFSET);
+    return null;
+  }
+
+  private void submitTransactionalWrite(
+      int groupId, WriteRequest request, String principal, @Nullable Connection connection) {
+    if (!isValidTransactionId(request.transactionId())
+        || request.lowestPendingSequence() < 0
+        || request.sequence() < request.lowestPendingSequence()
+        || request.sequence() > MAX_SEQUENCE
+        || request.timeoutMillis() < 0) {
+      request.refuse(ErrorCode.INVALID_REQUEST);
+    } else if (request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
+      request.refuse(ErrorCode.LIMIT_EXCEEDED);
+    } else {
+      routeTransactionalWrite(groupId, request, principal, connection);
+    }
+  }
+
+  /** Writes that wait for a producer check come back here, in their arrival order. */
+  private void routeTransactionalWrite(
+      int groupId, WriteRequest request, String principal, @Nullable Connection connection) {
+    Partition partition = partitions.get(groupId);
+    PartitionLeader leader = partition == null ? null : partition.getLeader();
+    if (partition == null || leader == null) {
+      request.refuse(getRoutingError(groupId));
+      return;
+    }
+    ProducerEpoch producer =
+        new ProducerEpoch(request.getProducerId(), request.transactionId().epoch());
+    SequenceState previous = leader.getSequenceState(producer.producerId());
+    long minCheckId = previous == null ? partition.getMinCheckId() : 0;
+    ErrorCode admission = producers.admitProducer(producer, principal, connection, minCheckId);
+    if (admission == ErrorCode.NONE) {
+      leader.handleWrite(request, previous);
+    } else if (admission != null) {
+      request.refuse(admission);
+    } else {
+      producers.awaitCheck(
+          producer,
+          request.batch().length,
+          error -> {
+            if (error == ErrorCode.NONE) {
+              routeTransactionalWrite(groupId, request, principal, connection);
+            } else {
+              request.refuse(error);
+            }
+          });
+    }
+  }
+
+  private boolean isValidTransactionId(TransactionId id) {
+    ClusterDescription description = cluster.getDescription();
+    return description != null
+        && id.producerId() >= 0
+        && id.epoch() >= 0
+        && id.sequence() >= 0
+        && id.shard() >= 0
+        && id.shard() < description.shardCount();
+  }
+
+  private ErrorCode getRoutingError(int groupId) {
+    ClusterMetadata metadata = cluster.getMetadata();
+    return groupId < metadata.getNextGroupId() && metadata.getPartition(groupId) == null
+        ? ErrorCode.UNKNOWN_TOPIC
+        : ErrorCode.NOT_LEADER;
+  }
+}

@@ -1,0 +1,33 @@
+package io.verdict.server.broker;
+
+/** The rules that apply to a write. The ordinal is stored, so constants are only appended. */
+enum WriteKind {
+  /** Part of a native transaction. Each write takes one sequence number. */
+  NATIVE,
+  /** Part of a Kafka producer's transaction. Each record takes one sequence number. */
+  KAFKA_TRANSACTIONAL,
+  /** From an idempotent Kafka producer. Each record takes one sequence number. */
+  IDEMPOTENT,
+  /** Without duplicate detection or a transaction. */
+  PLAIN,
+  /** From this node, for {@link KeyedRecords}. */
+  KEYED,
+  /** From this node, for {@link KeyedRecords}, as part of a transaction. */
+  KEYED_TRANSACTIONAL;
+
+  boolean isTransactional() {
+    return this == NATIVE || this == KAFKA_TRANSACTIONAL || this == KEYED_TRANSACTIONAL;
+  }
+
+  boolean isSequenced() {
+    return this == NATIVE || this == KAFKA_TRANSACTIONAL || this == IDEMPOTENT;
+  }
+
+  boolean isKeyed() {
+    return this == KEYED || this == KEYED_TRANSACTIONAL;
+  }
+
+  int getSequenceCount(int recordCount) {
+    return this == NATIVE ? 1 : recordCount;
+  }
+}
