@@ -15,4 +15,12 @@ public record BrokerMetadata(
     Address address,
     @Nullable String rack,
     boolean alive,
-    boolean draining) {}
+    boolean draining) {
+  public boolean acceptsReplicas() {
+    return alive && !draining;
+  }
+
+  public BrokerMetadata withState(boolean alive, boolean draining) {
+    return new BrokerMetadata(nodeId, directoryId, incarnationId, address, rack, alive, draining);
+  }
+}

@@ -1,0 +1,320 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.AdminOperation.ConfigureTopic;
+import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
+import io.verdict.protocol.metadata.AdminOperation.DeleteTopic;
+import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
+import io.verdict.protocol.metadata.AdminOperation.GrowTopic;
+import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
+import io.verdict.protocol.metadata.AdminOperation.Rebalance;
+import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.RemoveBroker;
+import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
+import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
+import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.metadata.PartitionChanges;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.metadata.TopicMetadata;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
+
+/** Validates admin operations against the metadata, and turns them into changes. */
+final class AdminValidator {
+  // Together these keep a snapshot below the limit on one message.
+  static final int MAX_TOPIC_COUNT = 10_000;
+  static final int MAX_PARTITION_COUNT = 100_000;
+  static final int MAX_REPLICATION_FACTOR = 7;
+
+  static final int MAX_REPLICAS_PER_BROKER = 10_000;
+  private static final int DEFAULT_REPLICATION_FACTOR = 3;
+  private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
+
+  /** Why an operation is refused. */
+  static final class Rejection extends Exception {
+    private static final long serialVersionUID = 1;
+    final ErrorCode error;
+    final String detail;
+
+    Rejection(ErrorCode error, String detail) {
+      super(detail, null, false, false);
+      this.error = error;
+      this.detail = detail;
+    }
+  }
+
+  private final ClusterMetadata metadata;
+  private final RandomGenerator random;
+
+  AdminValidator(ClusterMetadata metadata, RandomGenerator random) {
+    this.metadata = metadata;
+    this.random = random;
+  }
+
+  /** Describes a valid operation for the log. */
+  static String describeOperation(AdminOperation operation) {
+    String text =
+        operation instanceof ReassignPartition reassign
+            ? "ReassignPartition[name=%s, partitionIndex=%d, targetNodeIds=%s]"
+                .formatted(
+                    reassign.name(),
+                    reassign.partitionIndex(),
+                    Arrays.toString(reassign.targetNodeIds()))
+            : operation.toString();
+    return text.replaceAll("\\s+", " ");
+  }
+
+  /** Returns the changes, at least one, that perform {@code operation}. */
+  List<Change> createChanges(AdminOperation operation) throws Rejection {
+    if (operation instanceof CreateTopic create) {
+      return createTopic(create);
+    } else if (operation instanceof DeleteTopic delete) {
+      return List.of(new RemoveTopic(requireTopic(delete.name()).topicId()));
+    } else if (operation instanceof GrowTopic grow) {
+      return growTopic(grow);
+    } else if (operation instanceof ConfigureTopic configure) {
+      TopicMetadata topic = requireTopic(configure.name());
+      Map<String, String> configs =
+          mergeConfigs(topic.configs(), configure.removedKeys(), configure.configs());
+      return List.of(
+          new SetTopic(
+              new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
+    } else if (operation instanceof ReassignPartition reassign) {
+      return reassignPartition(reassign);
+    } else if (operation instanceof DrainBroker drain) {
+      return drainBroker(drain);
+    } else if (operation instanceof UnregisterBroker unregister) {
+      return unregisterBroker(unregister.nodeId());
+    }
+    return List.of(new SetRebalancing(((Rebalance) operation).enabled()));
+  }
+
+  private List<Change> createTopic(CreateTopic request) throws Rejection {
+    if (!TOPIC_NAME.matcher(request.name()).matches()) {
+      throw createInvalidRequest(
+          "Topic name '%s' must be 1 to 249 ASCII letters, digits, '.', '_' or '-', and not '.' or '..'"
+              .formatted(request.name()));
+    }
+    if (metadata.getTopic(request.name()) != null) {
+      throw new Rejection(ErrorCode.TOPIC_EXISTS, "Topic '" + request.name() + "' already exists");
+    }
+    int partitionCount =
+        request.partitionCount() == AdminOperation.USE_DEFAULT ? 1 : request.partitionCount();
+    int replicationFactor =
+        request.replicationFactor() == AdminOperation.USE_DEFAULT
+            ? DEFAULT_REPLICATION_FACTOR
+            : request.replicationFactor();
+    if (partitionCount < 1) {
+      throw createInvalidRequest("The partition count must be at least 1, not " + partitionCount);
+    }
+    checkReplicationFactor(replicationFactor);
+    checkLimit("topics in the cluster", metadata.getTopics().size() + 1L, MAX_TOPIC_COUNT);
+    Map<String, String> configs = mergeConfigs(Map.of(), List.of(), request.configs());
+    UUID topicId = new UUID(random.nextLong(), random.nextLong());
+    return addPartitions(
+        new TopicMetadata(topicId, request.name(), new int[0], configs),
+        partitionCount,
+        replicationFactor);
+  }
+
+  private List<Change> growTopic(GrowTopic request) throws Rejection {
+    TopicMetadata topic = requireTopic(request.name());
+    int currentCount = topic.groupIds().length;
+    if (request.partitionCount() <= currentCount) {
+      throw createInvalidRequest(
+          "Topic '%s' has %d partitions; the new partition count must be higher, not %d"
+              .formatted(topic.name(), currentCount, request.partitionCount()));
+    }
+    return addPartitions(
+        topic,
+        request.partitionCount() - currentCount,
+        requirePartition(topic, 0).targetNodeIds().length);
+  }
+
+  private List<Change> addPartitions(TopicMetadata topic, int count, int replicationFactor)
+      throws Rejection {
+    int firstGroupId = metadata.getNextGroupId();
+    checkLimit(
+        "partitions in the cluster",
+        (long) metadata.getPartitions().size() + count,
+        MAX_PARTITION_COUNT);
+    checkLimit("partitions ever created", (long) firstGroupId + count, Integer.MAX_VALUE);
+    List<BrokerMetadata> brokers =
+        metadata.getBrokers().stream().filter(BrokerMetadata::acceptsReplicas).toList();
+    if (brokers.size() < replicationFactor) {
+      throw new Rejection(
+          ErrorCode.NOT_ENOUGH_BROKERS,
+          "Replication factor %d needs as many brokers that are up and not draining; there are %d"
+              .formatted(replicationFactor, brokers.size()));
+    }
+    Int2IntCounterMap replicaCounts = countReplicas();
+    PartitionChanges partitions = new PartitionChanges();
+    int groupId = firstGroupId;
+    for (List<BrokerMetadata> replicas :
+        ReplicaPlacement.placePartitions(
+            metadata, brokers, topic.groupIds(), count, replicationFactor)) {
+      int[] nodeIds = replicas.stream().mapToInt(BrokerMetadata::nodeId).toArray();
+      for (int nodeId : nodeIds) {
+        replicaCounts.incrementAndGet(nodeId);
+      }
+      List<ReplicaId> voters =
+          replicas.stream()
+              .map(broker -> new ReplicaId(broker.nodeId(), broker.directoryId()))
+              .toList();
+      partitions.setReplicas(groupId, nodeIds, nodeIds, voters);
+      partitions.setLeader(groupId, nodeIds[0], replicas.get(0).incarnationId(), 1);
+      groupId++;
+    }
+    for (BrokerMetadata broker : brokers) {
+      checkLimit(
+          "replicas on broker " + broker.nodeId(),
+          replicaCounts.get(broker.nodeId()),
+          MAX_REPLICAS_PER_BROKER);
+    }
+    int[] groupIds =
+        IntStream.concat(Arrays.stream(topic.groupIds()), IntStream.range(firstGroupId, groupId))
+            .toArray();
+    List<Change> changes = partitions.toChanges();
+    changes.add(
+        0,
+        new SetTopic(new TopicMetadata(topic.topicId(), topic.name(), groupIds, topic.configs())));
+    return changes;
+  }
+
+  private List<Change> reassignPartition(ReassignPartition request) throws Rejection {
+    PartitionMetadata partition =
+        requirePartition(requireTopic(request.name()), request.partitionIndex());
+    int[] targetNodeIds = request.targetNodeIds();
+    checkReplicationFactor(targetNodeIds.length);
+    if (Arrays.stream(targetNodeIds).distinct().count() < targetNodeIds.length) {
+      throw createInvalidRequest(
+          "The target brokers " + Arrays.toString(targetNodeIds) + " contain a duplicate");
+    }
+    for (int nodeId : targetNodeIds) {
+      if (!requireBroker(nodeId).acceptsReplicas()
+          && !NodeIds.contains(partition.replicaNodeIds(), nodeId)) {
+        throw createInvalidRequest(
+            "Broker " + nodeId + " is down or draining, so it accepts no new replica");
+      }
+    }
+    PartitionChanges changes = new PartitionChanges();
+    ReassignmentPlanner.setTargets(changes, partition, targetNodeIds);
+    return changes.toChanges();
+  }
+
+  private List<Change> drainBroker(DrainBroker request) throws Rejection {
+    BrokerMetadata broker = requireBroker(request.nodeId());
+    long remainingCount =
+        metadata.getBrokers().stream()
+            .filter(other -> !other.draining() && other.nodeId() != broker.nodeId())
+            .count();
+    int requiredCount =
+        metadata.getPartitions().stream()
+            .mapToInt(partition -> partition.targetNodeIds().length)
+            .max()
+            .orElse(0);
+    if (request.draining() && remainingCount < requiredCount) {
+      throw new Rejection(
+          ErrorCode.NOT_ENOUGH_BROKERS,
+          "Draining broker %d would leave %d brokers for partitions with %d replicas"
+              .formatted(broker.nodeId(), remainingCount, requiredCount));
+    }
+    return List.of(new SetBroker(broker.withState(broker.alive(), request.draining())));
+  }
+
+  private List<Change> unregisterBroker(int nodeId) throws Rejection {
+    BrokerMetadata broker = requireBroker(nodeId);
+    int replicaCount = countReplicas().get(nodeId);
+    if (replicaCount > 0) {
+      throw createInvalidRequest(
+          "Broker %d hosts %d replicas; drain it first".formatted(nodeId, replicaCount));
+    }
+    if (broker.alive()) {
+      throw createInvalidRequest("Broker " + nodeId + " is up; stop it first");
+    }
+    return List.of(new RemoveBroker(nodeId));
+  }
+
+  private Int2IntCounterMap countReplicas() {
+    Int2IntCounterMap replicaCounts = new Int2IntCounterMap(0);
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      for (int nodeId : partition.replicaNodeIds()) {
+        replicaCounts.incrementAndGet(nodeId);
+      }
+    }
+    return replicaCounts;
+  }
+
+  private static Map<String, String> mergeConfigs(
+      Map<String, String> current, List<String> removedKeys, Map<String, String> added)
+      throws Rejection {
+    try {
+      Map<String, String> configs = TopicConfig.removeKeys(current, removedKeys);
+      configs.putAll(TopicConfig.normalizeConfigs(added));
+      TopicConfig.parse(configs);
+      return configs;
+    } catch (IllegalArgumentException e) {
+      throw createInvalidRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private TopicMetadata requireTopic(String name) throws Rejection {
+    TopicMetadata topic = metadata.getTopic(name);
+    if (topic == null) {
+      throw new Rejection(ErrorCode.UNKNOWN_TOPIC, "Topic '" + name + "' does not exist");
+    }
+    return topic;
+  }
+
+  private PartitionMetadata requirePartition(TopicMetadata topic, int index) throws Rejection {
+    if (index < 0 || index >= topic.groupIds().length) {
+      throw new Rejection(
+          ErrorCode.UNKNOWN_TOPIC,
+          "Topic '%s' has partitions 0 to %d, not %d"
+              .formatted(topic.name(), topic.groupIds().length - 1, index));
+    }
+    return Objects.requireNonNull(metadata.getPartition(topic.groupIds()[index]));
+  }
+
+  private BrokerMetadata requireBroker(int nodeId) throws Rejection {
+    BrokerMetadata broker = metadata.getBroker(nodeId);
+    if (broker == null) {
+      throw createInvalidRequest("Broker " + nodeId + " is not registered");
+    }
+    return broker;
+  }
+
+  private static void checkReplicationFactor(int replicationFactor) throws Rejection {
+    if (replicationFactor < 1 || replicationFactor > MAX_REPLICATION_FACTOR) {
+      throw createInvalidRequest(
+          "The replication factor must be from 1 to %d, not %d"
+              .formatted(MAX_REPLICATION_FACTOR, replicationFactor));
+    }
+  }
+
+  private static void checkLimit(String subject, long count, int limit) throws Rejection {
+    if (count > limit) {
+      throw new Rejection(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The request would make %d %s; the limit is %d".formatted(count, subject, limit));
+    }
+  }
+
+  private static Rejection createInvalidRequest(String detail) {
+    return new Rejection(ErrorCode.INVALID_REQUEST, detail);
+  }
+}

@@ -1,0 +1,269 @@
+package io.verdict.server.controller;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The failure detector for brokers. Every controller runs it, so that a new metadata leader knows
+ * at once who is alive. It measures active time, which leaves out this controller's own pauses.
+ */
+final class BrokerLiveness {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerLiveness.class);
+
+  /**
+   * How long after its start, or after being cut off, a controller waits for brokers to connect.
+   */
+  private static final long RECONNECT_GRACE_NANOS = SECONDS.toNanos(5);
+
+  private static final long GAP_WINDOW_NANOS = SECONDS.toNanos(10);
+  private static final long PROBE_RETRY_NANOS = MILLISECONDS.toNanos(20);
+  private static final int MAX_PROBE_COUNT = 5;
+
+  /** A broker's state in this controller's view. */
+  enum Status {
+    UP,
+    DOWN,
+    /** Silent, but the fault may be this controller's: the metadata is left as it is. */
+    UNKNOWN
+  }
+
+  private final EventLoop loop;
+  private final ClusterMetadata metadata;
+  private final Runnable changeListener;
+  private final long minTimeoutNanos;
+  private final long startNanos;
+  private final Map<Integer, BrokerSession> sessions = new TreeMap<>();
+
+  // The longest interval between two heartbeats of any broker, in this window and the one before.
+  private long maxGapNanos;
+  private long previousMaxGapNanos;
+  private long gapWindowStartNanos;
+
+  // The first and the last time at which most brokers were silent together.
+  private long isolationStartNanos = -RECONNECT_GRACE_NANOS;
+  private long isolationEndNanos = -RECONNECT_GRACE_NANOS;
+
+  private long nextConflictWarningNanos;
+
+  BrokerLiveness(
+      EventLoop loop, ClusterMetadata metadata, ControllerConfig config, Runnable changeListener) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.changeListener = changeListener;
+    minTimeoutNanos = config.brokerTimeout().toNanos();
+    startNanos = loop.getActiveNanos();
+  }
+
+  Status getStatus(int nodeId) {
+    BrokerSession session = sessions.get(nodeId);
+    if (session != null) {
+      return session.status;
+    }
+    long nowNanos = loop.getActiveNanos();
+    return nowNanos - startNanos < RECONNECT_GRACE_NANOS || isPossiblyIsolated(nowNanos)
+        ? Status.UNKNOWN
+        : Status.DOWN;
+  }
+
+  String describeFailure(int nodeId) {
+    BrokerSession session = sessions.get(nodeId);
+    if (session != null && session.exited) {
+      return "its process has exited";
+    }
+    long lastHeardNanos = session == null ? startNanos : session.lastHeartbeatNanos;
+    return "no heartbeat for " + (loop.getActiveNanos() - lastHeardNanos) / 1_000_000 + " ms";
+  }
+
+  @Nullable BrokerSession getUpSession(int nodeId) {
+    BrokerSession session = sessions.get(nodeId);
+    return session != null && session.isUp() ? session : null;
+  }
+
+  List<BrokerSession> listUpSessions() {
+    return sessions.values().stream().filter(BrokerSession::isUp).toList();
+  }
+
+  int countUpBrokers() {
+    return listUpSessions().size();
+  }
+
+  boolean isHealthyFor(int nodeId, long durationNanos) {
+    BrokerSession session = sessions.get(nodeId);
+    return session != null
+        && session.isHealthy()
+        && loop.getActiveNanos() - session.healthySinceNanos >= durationNanos;
+  }
+
+  /** Gives brokers time to reconnect to a controller that was cut off until it was elected. */
+  void restartIsolationPeriod() {
+    isolationStartNanos = loop.getActiveNanos();
+    updateStatuses();
+  }
+
+  void onHeartbeat(Connection connection, BrokerHeartbeat heartbeat) {
+    long nowNanos = loop.getActiveNanos();
+    NodeIdentity identity = Objects.requireNonNull(connection.getPeer().node());
+    BrokerSession session = sessions.get(identity.nodeId());
+    if (session != null && session.identity.equals(identity)) {
+      long gapNanos = nowNanos - session.lastHeartbeatNanos;
+      // A longer gap was an outage, which says nothing about the delays of healthy brokers.
+      if (gapNanos <= 2 * minTimeoutNanos) {
+        maxGapNanos = Math.max(maxGapNanos, gapNanos);
+      }
+    } else if (session != null && session.isUp() && session.connection != null) {
+      warnOfConflict(session, heartbeat, nowNanos);
+      return;
+    } else {
+      session = new BrokerSession(identity, heartbeat);
+      sessions.put(identity.nodeId(), session);
+    }
+    boolean changed = !session.isUp() || !session.heartbeat.equals(heartbeat);
+    if (!session.isHealthy()) {
+      session.healthySinceNanos = nowNanos;
+    }
+    session.heartbeat = heartbeat;
+    session.lastHeartbeatNanos = nowNanos;
+    session.connection = connection;
+    session.exited = false;
+    session.status = Status.UP;
+    if (changed) {
+      changeListener.run();
+    }
+  }
+
+  /** The running incarnation keeps its node id, so that two processes do not alternate in it. */
+  private void warnOfConflict(BrokerSession session, BrokerHeartbeat heartbeat, long nowNanos) {
+    if (nowNanos >= nextConflictWarningNanos) {
+      nextConflictWarningNanos = nowNanos + SECONDS.toNanos(10);
+      LOG.warn(
+          "Ignoring the broker at {} while node id {} is in use by the process at {}",
+          heartbeat.address(),
+          session.identity.nodeId(),
+          session.heartbeat.address());
+    }
+  }
+
+  void onClose(Connection connection) {
+    for (BrokerSession session : sessions.values()) {
+      if (connection.equals(session.connection)) {
+        session.connection = null;
+        new Probe(session).connect();
+      }
+    }
+  }
+
+  void updateStatuses() {
+    long nowNanos = loop.getActiveNanos();
+    if (nowNanos - gapWindowStartNanos > GAP_WINDOW_NANOS) {
+      gapWindowStartNanos = nowNanos;
+      previousMaxGapNanos = maxGapNanos;
+      maxGapNanos = 0;
+    }
+    long timeoutNanos =
+        Math.max(
+            minTimeoutNanos,
+            Math.min(3 * minTimeoutNanos, 2 * Math.max(maxGapNanos, previousMaxGapNanos)));
+    if (areMostBrokersSilent(nowNanos, timeoutNanos / 2)) {
+      if (nowNanos - isolationEndNanos > minTimeoutNanos) {
+        isolationStartNanos = nowNanos;
+      }
+      isolationEndNanos = nowNanos;
+    }
+    Status silentStatus = isPossiblyIsolated(nowNanos) ? Status.UNKNOWN : Status.DOWN;
+    boolean changed = false;
+    for (BrokerSession session : sessions.values()) {
+      Status status =
+          session.exited
+              ? Status.DOWN
+              : nowNanos - session.lastHeartbeatNanos > timeoutNanos
+                  ? silentStatus
+                  : session.status;
+      changed |= status != session.status;
+      session.status = status;
+    }
+    if (changed) {
+      changeListener.run();
+    }
+  }
+
+  private boolean areMostBrokersSilent(long nowNanos, long silenceNanos) {
+    int expectedCount = 0;
+    int silentCount = 0;
+    for (BrokerMetadata broker : metadata.getBrokers()) {
+      BrokerSession session = sessions.get(broker.nodeId());
+      if (broker.alive() && (session == null || !session.exited)) {
+        expectedCount++;
+        long lastHeardNanos = session == null ? startNanos : session.lastHeartbeatNanos;
+        silentCount += nowNanos - lastHeardNanos > silenceNanos ? 1 : 0;
+      }
+    }
+    return silentCount > 1 && 2 * silentCount > expectedCount;
+  }
+
+  private boolean isPossiblyIsolated(long nowNanos) {
+    return nowNanos - isolationEndNanos < RECONNECT_GRACE_NANOS
+        && nowNanos - isolationStartNanos < RECONNECT_GRACE_NANOS;
+  }
+
+  /** Tells a closed connection from an ended process, by connecting to the broker's address. */
+  private final class Probe implements ConnectionHandler {
+    private final BrokerSession session;
+    private int attemptCount;
+
+    Probe(BrokerSession session) {
+      this.session = session;
+    }
+
+    void connect() {
+      if (session.connection == null && attemptCount++ < MAX_PROBE_COUNT) {
+        loop.connect(session.heartbeat.address(), GroupIds.METADATA, this);
+      }
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      if (!session.identity.equals(connection.getPeer().node())) {
+        recordExit();
+      }
+      connection.close();
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {}
+
+    @Override
+    public void onClose(Connection connection, CloseReason reason, String detail) {
+      if (reason == CloseReason.REFUSED) {
+        recordExit();
+      } else if (reason == CloseReason.LOST) {
+        // An exiting process may close its listener after its connections.
+        loop.schedule(PROBE_RETRY_NANOS, this::connect);
+      }
+    }
+
+    private void recordExit() {
+      if (session.connection == null) {
+        session.exited = true;
+        updateStatuses();
+      }
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.verdict.server.controller;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.ControllerMessage.AdminRequest;
+import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
+import io.verdict.protocol.message.ControllerMessage.BrokerReachability;
+import io.verdict.protocol.message.ControllerMessage.PartitionReports;
+import io.verdict.protocol.message.ControllerMessage.Subscribe;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.raft.LogReader;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.raft.StateMachine;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A controller node's replica of the metadata log, and the services built on it. */
+public final class Controller {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long REACHABILITY_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long RETENTION_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final long SEGMENT_BYTES = 1 << 20;
+  private static final int RETAINED_SEGMENT_COUNT = 3;
+
+  private final LoopContext context;
+  private final ControllerConfig config;
+  private final MetadataState state = new MetadataState();
+  private final BrokerLiveness liveness;
+  private final MetadataPublisher publisher;
+  private final Consumer<Replica> leadershipListener;
+  private final Replica replica;
+
+  /** Exists only while this node leads the metadata log. */
+  private @Nullable MetadataLeader leader;
+
+  /**
+   * Starts the controller, on the loop that owns the metadata log, which is loop 0.
+   *
+   * @param initialVoters the metadata log's founding membership
+   * @param leaderships shared with the node's state-log shards
+   */
+  public Controller(
+      LoopContext context,
+      ReplicaHost host,
+      List<ReplicaId> initialVoters,
+      LeadershipRegistry leaderships,
+      ControllerConfig config) {
+    this.context = context;
+    this.config = config;
+    EventLoop loop = context.loop();
+    liveness = new BrokerLiveness(loop, state.getImage(), config, this::onLivenessChange);
+    publisher = new MetadataPublisher(loop, state.getImage(), leaderships);
+    leadershipListener = leaderships.createListener(loop);
+    replica =
+        host.openReplica(GroupIds.METADATA, initialVoters, MetadataStateMachine::new).ownReplica;
+    replica.setTargetVoters(
+        Objects.requireNonNull(context.cluster().getDescription()).controllers().stream()
+            .mapToInt(ClusterDescription.Controller::nodeId)
+            .toArray());
+    registerHandlers(context.dispatcher());
+    loop.scheduleRepeating(TICK_NANOS, this::runPeriodicTasks);
+    loop.scheduleRepeating(REACHABILITY_INTERVAL_NANOS, this::reportReachability);
+    loop.scheduleRepeating(RETENTION_INTERVAL_NANOS, this::trimLog);
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  private void registerHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(Subscribe.class, publisher::onSubscribe);
+    dispatcher.register(BrokerHeartbeat.class, liveness::onHeartbeat);
+    dispatcher.register(AdminRequest.class, this::onAdminRequest);
+    dispatcher.register(
+        PartitionReports.class,
+        (connection, message) -> {
+          if (leader != null) {
+            leader.onPartitionReports(message.reports());
+          }
+        });
+    dispatcher.register(
+        BrokerReachability.class,
+        (connection, message) -> {
+          if (leader != null) {
+            int nodeId = Objects.requireNonNull(connection.getPeer().node()).nodeId();
+            leader.onBrokerReachability(nodeId, message.brokerCount());
+          }
+        });
+    dispatcher.addCloseListener(
+        (connection, reason) -> {
+          publisher.onClose(connection);
+          liveness.onClose(connection);
+        });
+  }
+
+  private void onAdminRequest(Connection connection, AdminRequest request) {
+    if (leader != null) {
+      leader.onAdminRequest(connection, request);
+    } else {
+      connection.send(MetadataLeader.createNotLeaderResponse(request));
+    }
+  }
+
+  private void onLivenessChange() {
+    if (leader != null) {
+      leader.requestLeaderScan();
+    }
+  }
+
+  private void runPeriodicTasks() {
+    liveness.updateStatuses();
+    if (leader != null) {
+      leader.runPeriodicTasks();
+    }
+    publisher.publishDue();
+  }
+
+  private void reportReachability() {
+    if (leader == null) {
+      context
+          .cluster()
+          .sendToLeader(GroupIds.METADATA, new BrokerReachability(liveness.countUpBrokers()));
+    }
+  }
+
+  /** Every segment starts with a snapshot, so old segments serve only replicas that lag. */
+  private void trimLog() {
+    LogReader log = replica.getLog();
+    List<LogReader.Segment> segments = log.getSegments();
+    if (!segments.isEmpty() && segments.get(segments.size() - 1).sizeBytes() > SEGMENT_BYTES) {
+      log.rollSegment();
+    }
+    if (segments.size() > RETAINED_SEGMENT_COUNT) {
+      log.deleteSegmentsThrough(segments.get(segments.size() - RETAINED_SEGMENT_COUNT).baseIndex());
+    }
+  }
+
+  private final class MetadataStateMachine implements StateMachine {
+    private final Replica ownReplica;
+
+    MetadataStateMachine(Replica ownReplica) {
+      this.ownReplica = ownReplica;
+    }
+
+    @Override
+    public void applyEntry(long index, long term, byte[] payload) {
+      MetadataRecord.Entry entry = (MetadataRecord.Entry) MetadataRecord.CODEC.decode(payload);
+      long baseVersion = state.getImage().getVersion();
+      state.applyEntry(index, entry);
+      publisher.publishDelta(baseVersion, entry.delta());
+      if (leader != null) {
+        leader.onEntryApplied(index);
+      }
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+      return state.createSnapshot();
+    }
+
+    @Override
+    public void restoreSnapshot(long index, byte[] snapshot) {
+      state.restoreSnapshot(snapshot);
+      publisher.discardDeltas();
+    }
+
+    @Override
+    public void onLeadershipGained() {
+      liveness.restartIsolationPeriod();
+      leader = new MetadataLeader(context.loop(), ownReplica, state, liveness, config);
+      leadershipListener.accept(ownReplica);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      if (leader != null) {
+        leader.close();
+        leader = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.verdict.server.controller;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.PartitionChanges;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which partitions need another leader, and which replica that is. Any choice is safe,
+ * because an appointee adopts the best log of a majority; a good choice saves it that transfer.
+ */
+final class LeaderSelector {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderSelector.class);
+
+  /** A broker that came up more recently has probably not reconnected or caught up yet. */
+  private static final long SETTLE_NANOS = SECONDS.toNanos(3);
+
+  private static final long MAX_QUORUM_BACKOFF_NANOS = SECONDS.toNanos(8);
+  private static final int MAX_PLANNED_MOVES_PER_BROKER = 4;
+
+  private enum Reason {
+    LEADER_DOWN,
+    LEADER_RESTARTED,
+    LEADER_SHUTTING_DOWN,
+    DISK_IMPAIRED,
+    NO_QUORUM,
+    REASSIGNMENT,
+    PREFERRED_LEADER
+  }
+
+  private record Appointment(BrokerSession broker, Reason reason) {}
+
+  private final Clock clock;
+  private final ClusterMetadata metadata;
+  private final BrokerLiveness liveness;
+  private final PartitionStates states;
+  private final long preferredLeaderDelayNanos;
+  private final Int2IntCounterMap leaderCounts = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
+
+  LeaderSelector(
+      Clock clock,
+      ClusterMetadata metadata,
+      BrokerLiveness liveness,
+      PartitionStates states,
+      ControllerConfig config) {
+    this.clock = clock;
+    this.metadata = metadata;
+    this.liveness = liveness;
+    this.states = states;
+    preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
+  }
+
+  /** Returns new appointments; with {@code balance}, also a few that no failure requires. */
+  List<Change> selectLeaders(boolean balance) {
+    leaderCounts.clear();
+    plannedMoveCounts.clear();
+    metadata
+        .getPartitions()
+        .forEach(partition -> leaderCounts.incrementAndGet(partition.leaderId()));
+    PartitionChanges changes = new PartitionChanges();
+    Map<String, Integer> moveCounts = new TreeMap<>();
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      Appointment appointment = findAppointment(partition, balance);
+      if (appointment != null) {
+        NodeIdentity leader = appointment.broker.identity;
+        changes.setLeader(
+            partition.groupId(),
+            leader.nodeId(),
+            leader.incarnationId(),
+            partition.leaderEpoch() + 1);
+        leaderCounts.decrementAndGet(partition.leaderId());
+        leaderCounts.incrementAndGet(leader.nodeId());
+        moveCounts.merge(
+            "from broker %d to broker %d: %s"
+                .formatted(partition.leaderId(), leader.nodeId(), appointment.reason),
+            1,
+            Integer::sum);
+      }
+    }
+    moveCounts.forEach(
+        (move, count) -> LOG.info("Moving {} partition leaderships {}", count, move));
+    return changes.toChanges();
+  }
+
+  private @Nullable Appointment findAppointment(PartitionMetadata partition, boolean balance) {
+    BrokerSession leader = liveness.getUpSession(partition.leaderId());
+    if (leader == null) {
+      // Without a candidate the appointee stays, since it may be serving unheard.
+      return liveness.getStatus(partition.leaderId()) == BrokerLiveness.Status.DOWN
+          ? appointBest(partition, Reason.LEADER_DOWN, nodeId -> true)
+          : null;
+    }
+    if (leader.identity.incarnationId() != partition.leaderIncarnationId()) {
+      return appointBest(partition, Reason.LEADER_RESTARTED, nodeId -> true);
+    }
+    if (leader.heartbeat.shuttingDown()) {
+      return appointBest(
+          partition, Reason.LEADER_SHUTTING_DOWN, nodeId -> liveness.isHealthyFor(nodeId, 0));
+    }
+    if (leader.heartbeat.diskImpaired()) {
+      return appointBest(partition, Reason.DISK_IMPAIRED, this::isSettled);
+    }
+    PartitionReport report = states.getCurrentReport(partition);
+    if (report != null && !report.serving()) {
+      return replaceLeaderWithoutQuorum(partition);
+    }
+    return report != null && balance ? findPlannedMove(partition, report) : null;
+  }
+
+  private @Nullable Appointment replaceLeaderWithoutQuorum(PartitionMetadata partition) {
+    PartitionStates.State state = states.getState(partition);
+    int[] settledNodeIds =
+        Arrays.stream(partition.replicaNodeIds()).filter(this::isSettled).toArray();
+    long nowNanos = clock.getActiveNanos();
+    // Each appointee gets more time than the last, in case it has a long log to adopt.
+    long backoffNanos =
+        Math.min(MAX_QUORUM_BACKOFF_NANOS, SECONDS.toNanos(state.quorumFailureCount));
+    boolean majorityPossible =
+        partition.isReassigning() || 2 * settledNodeIds.length > partition.replicaNodeIds().length;
+    if (!majorityPossible || nowNanos - state.lastChangeNanos < backoffNanos) {
+      return null;
+    }
+    // If the best candidate failed too, all take turns: any one may be the one that reaches a
+    // majority.
+    int nextNodeId =
+        settledNodeIds.length == 0
+            ? NodeIdentity.NO_NODE
+            : settledNodeIds[
+                (NodeIds.findIndex(settledNodeIds, partition.leaderId()) + 1)
+                    % settledNodeIds.length];
+    Appointment appointment =
+        appointBest(
+            partition,
+            Reason.NO_QUORUM,
+            nodeId ->
+                nodeId != partition.leaderId()
+                    && (state.quorumFailureCount == 0 ? isSettled(nodeId) : nodeId == nextNodeId));
+    if (appointment != null) {
+      state.quorumFailureCount++;
+      state.earliestReturnNanos = nowNanos + 2 * preferredLeaderDelayNanos;
+    }
+    return appointment;
+  }
+
+  private @Nullable Appointment findPlannedMove(
+      PartitionMetadata partition, PartitionReport report) {
+    int[] targetNodeIds = partition.targetNodeIds();
+    if (partition.leaderId() == targetNodeIds[0]) {
+      return null;
+    }
+    boolean leaderIsLeaving = !NodeIds.contains(targetNodeIds, partition.leaderId());
+    if (!leaderIsLeaving
+        && clock.getActiveNanos() < states.getState(partition).earliestReturnNanos) {
+      return null;
+    }
+    for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {
+      int nodeId = targetNodeIds[index];
+      BrokerSession broker = liveness.getUpSession(nodeId);
+      if (broker != null
+          && liveness.isHealthyFor(
+              nodeId, leaderIsLeaving ? SETTLE_NANOS : preferredLeaderDelayNanos)
+          && report.voters().contains(getReplicaId(broker))
+          && report.caughtUpNodeIds().contains(nodeId)
+          && plannedMoveCounts.incrementAndGet(nodeId) <= MAX_PLANNED_MOVES_PER_BROKER) {
+        return new Appointment(
+            broker, leaderIsLeaving ? Reason.REASSIGNMENT : Reason.PREFERRED_LEADER);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Appointment appointBest(
+      PartitionMetadata partition, Reason reason, IntPredicate isCandidate) {
+    PartitionReport report = states.getState(partition).lastServingReport;
+    List<ReplicaId> voters = report != null ? report.voters() : partition.initialVoters();
+    Comparator<BrokerSession> ranking =
+        Comparator.comparing(BrokerSession::isHealthy)
+            .thenComparing(broker -> voters.contains(getReplicaId(broker)))
+            .thenComparing(broker -> isSettled(broker.identity.nodeId()))
+            .thenComparing(
+                broker ->
+                    report != null && report.caughtUpNodeIds().contains(broker.identity.nodeId()))
+            .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
+            .thenComparing(
+                broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))
+            .thenComparingInt(broker -> -leaderCounts.get(broker.identity.nodeId()));
+    BrokerSession best = null;
+    for (int nodeId : partition.replicaNodeIds()) {
+      BrokerSession broker = liveness.getUpSession(nodeId);
+      if (broker != null
+          && isCandidate.test(nodeId)
+          && (best == null || ranking.compare(broker, best) > 0)) {
+        best = broker;
+      }
+    }
+    return best == null ? null : new Appointment(best, reason);
+  }
+
+  private boolean isSettled(int nodeId) {
+    return liveness.isHealthyFor(nodeId, SETTLE_NANOS);
+  }
+
+  private static ReplicaId getReplicaId(BrokerSession broker) {
+    return new ReplicaId(broker.identity.nodeId(), broker.identity.directoryId());
+  }
+}

@@ -1,0 +1,292 @@
+package io.verdict.server.controller;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.message.ControllerMessage.AdminRequest;
+import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
+import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.raft.Replica;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The metadata leader's work during one term. It has one entry in flight at a time, so every entry
+ * is validated against exactly the state that it will be applied to.
+ */
+final class MetadataLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
+  private static final Codec<AdminOperation> OPERATION_CODEC = Codec.of(AdminOperation.class);
+  private static final int MAX_OPERATION_BYTES = 8_192;
+  private static final int MAX_QUEUED_REQUESTS = 1_000;
+  private static final long SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** After this many reports in a row from a controller that hears more brokers, it takes over. */
+  private static final int HANDOVER_REPORT_COUNT = 5;
+
+  private record QueuedRequest(Connection connection, AdminRequest request, long deadlineNanos) {}
+
+  private final EventLoop loop;
+  private final Replica replica;
+  private final MetadataState state;
+  private final BrokerLiveness liveness;
+  private final PartitionStates partitionStates;
+  private final LeaderSelector leaderSelector;
+  private final ReassignmentPlanner reassignmentPlanner;
+  private final AdminValidator adminValidator;
+  private final Map<UUID, QueuedRequest> queue = new LinkedHashMap<>();
+  private final Int2IntCounterMap betterReachabilityCounts = new Int2IntCounterMap(0);
+
+  /** The index of the entry in flight, or 0. */
+  private long pendingIndex;
+
+  private @Nullable QueuedRequest pendingRequest;
+  private long nextScanNanos;
+  private boolean leaderScanDue;
+  private boolean balanceScanDue;
+  private boolean reassignmentScanDue;
+  private boolean proposalScheduled;
+  private boolean closed;
+
+  MetadataLeader(
+      EventLoop loop,
+      Replica replica,
+      MetadataState state,
+      BrokerLiveness liveness,
+      ControllerConfig config) {
+    this.loop = loop;
+    this.replica = replica;
+    this.state = state;
+    this.liveness = liveness;
+    MetadataImage image = state.getImage();
+    partitionStates = new PartitionStates(loop, image);
+    leaderSelector = new LeaderSelector(loop, image, liveness, partitionStates, config);
+    reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
+    adminValidator = new AdminValidator(image, loop.getRandom());
+    requestLeaderScan();
+  }
+
+  static AdminResponse createNotLeaderResponse(AdminRequest request) {
+    return new AdminResponse(
+        request.requestId(),
+        ErrorCode.NOT_LEADER,
+        "The controller does not lead the metadata log",
+        0);
+  }
+
+  void onAdminRequest(Connection connection, AdminRequest request) {
+    long deadlineNanos = loop.getMonotonicNanos() + MILLISECONDS.toNanos(request.timeoutMillis());
+    QueuedRequest queued = new QueuedRequest(connection, request, deadlineNanos);
+    if (OPERATION_CODEC.encode(request.operation()).length > MAX_OPERATION_BYTES) {
+      respond(
+          queued,
+          ErrorCode.LIMIT_EXCEEDED,
+          "The request exceeds " + MAX_OPERATION_BYTES + " bytes");
+    } else if (queue.size() >= MAX_QUEUED_REQUESTS) {
+      respond(queued, ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " admin requests are queued");
+    } else {
+      queue.put(request.requestId(), queued);
+      scheduleProposal();
+    }
+  }
+
+  void onPartitionReports(List<PartitionReport> reports) {
+    reports.forEach(partitionStates::recordReport);
+  }
+
+  /** Hands over to a controller that hears more brokers, so that a broken link disables none. */
+  void onBrokerReachability(int controllerId, int brokerCount) {
+    int ownCount = liveness.countUpBrokers();
+    if (brokerCount <= ownCount) {
+      betterReachabilityCounts.remove(controllerId);
+    } else if (betterReachabilityCounts.incrementAndGet(controllerId) >= HANDOVER_REPORT_COUNT) {
+      LOG.info(
+          "Handing the metadata log to controller {}, which hears {} brokers; this one hears {}",
+          controllerId,
+          brokerCount,
+          ownCount);
+      betterReachabilityCounts.clear();
+      replica.transferLeadership(controllerId);
+    }
+  }
+
+  void requestLeaderScan() {
+    leaderScanDue = true;
+    scheduleProposal();
+  }
+
+  void runPeriodicTasks() {
+    if (loop.getActiveNanos() >= nextScanNanos) {
+      nextScanNanos = loop.getActiveNanos() + SCAN_INTERVAL_NANOS;
+      leaderScanDue = true;
+      balanceScanDue = true;
+      reassignmentScanDue = true;
+      partitionStates.removeDeletedPartitions();
+    }
+    proposeNextEntry();
+  }
+
+  void onEntryApplied(long index) {
+    if (index == pendingIndex) {
+      if (pendingRequest != null) {
+        respond(pendingRequest, ErrorCode.NONE, "");
+      }
+      pendingIndex = 0;
+      pendingRequest = null;
+      scheduleProposal();
+    }
+  }
+
+  void close() {
+    closed = true;
+    queue
+        .values()
+        .forEach(queued -> queued.connection.send(createNotLeaderResponse(queued.request)));
+    if (pendingRequest != null) {
+      pendingRequest.connection.send(createNotLeaderResponse(pendingRequest.request));
+    }
+  }
+
+  private void scheduleProposal() {
+    if (!proposalScheduled) {
+      proposalScheduled = true;
+      loop.runBeforeFlush(this::proposeNextEntry);
+    }
+  }
+
+  private void proposeNextEntry() {
+    proposalScheduled = false;
+    if (leaderScanDue && canAppend()) {
+      List<Change> changes = listBrokerChanges();
+      changes.addAll(leaderSelector.selectLeaders(balanceScanDue));
+      leaderScanDue = false;
+      balanceScanDue = false;
+      appendChanges(changes, null);
+    }
+    if (reassignmentScanDue && canAppend()) {
+      reassignmentScanDue = false;
+      appendChanges(reassignmentPlanner.planChanges(), null);
+    }
+    while (!queue.isEmpty() && canAppend()) {
+      Iterator<QueuedRequest> iterator = queue.values().iterator();
+      QueuedRequest queued = iterator.next();
+      iterator.remove();
+      if (loop.getMonotonicNanos() <= queued.deadlineNanos) {
+        performRequest(queued);
+      }
+    }
+  }
+
+  /** A backlogged or full disk refuses admin requests, but must not prevent a failover. */
+  private boolean canAppend() {
+    if (closed || pendingIndex != 0) {
+      return false;
+    }
+    ErrorCode error = replica.getAppendError();
+    return error != ErrorCode.NOT_LEADER && error != ErrorCode.NO_QUORUM;
+  }
+
+  private List<Change> listBrokerChanges() {
+    List<Change> changes = new ArrayList<>();
+    for (BrokerSession session : liveness.listUpSessions()) {
+      NodeIdentity identity = session.identity;
+      BrokerMetadata previous = state.getImage().getBroker(identity.nodeId());
+      BrokerMetadata broker =
+          new BrokerMetadata(
+              identity.nodeId(),
+              identity.directoryId(),
+              identity.incarnationId(),
+              session.heartbeat.address(),
+              session.heartbeat.rack(),
+              true,
+              previous != null && previous.draining());
+      if (!broker.equals(previous)) {
+        LOG.info("Broker {} is up at {}", broker.nodeId(), broker.address());
+        changes.add(new SetBroker(broker));
+      }
+    }
+    for (BrokerMetadata broker : state.getImage().getBrokers()) {
+      if (broker.alive() && liveness.getStatus(broker.nodeId()) == BrokerLiveness.Status.DOWN) {
+        LOG.info(
+            "Broker {} is down: {}", broker.nodeId(), liveness.describeFailure(broker.nodeId()));
+        changes.add(new SetBroker(broker.withState(false, broker.draining())));
+      }
+    }
+    return changes;
+  }
+
+  private void performRequest(QueuedRequest queued) {
+    AdminRequest request = queued.request;
+    if (state.wasPerformed(request.requestId())) {
+      respond(queued, ErrorCode.NONE, "");
+      return;
+    }
+    List<Change> changes;
+    try {
+      changes = adminValidator.createChanges(request.operation());
+    } catch (AdminValidator.Rejection rejection) {
+      respondIfStillLeader(queued, rejection.error, rejection.detail);
+      return;
+    }
+    ErrorCode appendError = replica.getAppendError();
+    if (request.validateOnly()) {
+      respondIfStillLeader(queued, ErrorCode.NONE, "");
+    } else if (appendError != ErrorCode.NONE) {
+      respondIfStillLeader(
+          queued, appendError, "The metadata log refuses new entries: " + appendError);
+    } else {
+      LOG.info(
+          "Performing {} for {}",
+          AdminValidator.describeOperation(request.operation()),
+          queued.connection.getPeer().principal());
+      appendChanges(changes, queued);
+    }
+  }
+
+  private void appendChanges(List<Change> changes, @Nullable QueuedRequest queued) {
+    if (!changes.isEmpty()) {
+      UUID requestId = queued == null ? null : queued.request.requestId();
+      pendingRequest = queued;
+      pendingIndex =
+          replica.appendEntry(
+              MetadataRecord.CODEC.encode(
+                  new MetadataRecord.Entry(requestId, new MetadataDelta(changes))));
+    }
+  }
+
+  /** An answer that appends nothing could come from the stale state of a deposed leader. */
+  private void respondIfStillLeader(QueuedRequest queued, ErrorCode error, String detail) {
+    replica.confirmLeadership(
+        confirmed -> {
+          if (confirmed) {
+            respond(queued, error, detail);
+          } else {
+            queued.connection.send(createNotLeaderResponse(queued.request));
+          }
+        });
+  }
+
+  private void respond(QueuedRequest queued, ErrorCode error, String detail) {
+    queued.connection.send(
+        new AdminResponse(
+            queued.request.requestId(), error, detail, state.getImage().getVersion()));
+  }
+}

@@ -1,0 +1,122 @@
+package io.verdict.server.controller;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.message.ControllerMessage.Announcement;
+import io.verdict.protocol.message.ControllerMessage.Leadership;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.ControllerMessage.Subscribe;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a controller's subscribers its leaderships and its committed metadata. */
+final class MetadataPublisher {
+  private static final long ANNOUNCEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+  private static final int MAX_DELTA_COUNT = 256;
+  private static final int MAX_DELTA_BYTES = 4 << 20;
+
+  private static final class Subscriber {
+    boolean followsMetadata;
+    long metadataVersion;
+    long nextAnnouncementNanos;
+  }
+
+  private final EventLoop loop;
+  private final MetadataImage image;
+  private final LeadershipRegistry registry;
+  private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
+  private final TreeMap<Long, MetadataUpdate> deltasByBaseVersion = new TreeMap<>();
+  private long deltaBytes;
+  private @Nullable MetadataUpdate snapshot;
+  private List<Leadership> leaderships = List.of();
+  private boolean publishScheduled;
+
+  MetadataPublisher(EventLoop loop, MetadataImage image, LeadershipRegistry registry) {
+    this.loop = loop;
+    this.image = image;
+    this.registry = registry;
+    registry.setGainListener(() -> loop.execute(this::publishDue));
+  }
+
+  void onSubscribe(Connection connection, Subscribe request) {
+    Subscriber subscriber = subscribers.computeIfAbsent(connection, unused -> new Subscriber());
+    subscriber.followsMetadata = request.followMetadata();
+    subscriber.metadataVersion = request.metadataVersion();
+    subscriber.nextAnnouncementNanos = 0;
+    publishTo(connection, subscriber, loop.getMonotonicNanos());
+  }
+
+  void onClose(Connection connection) {
+    subscribers.remove(connection);
+  }
+
+  /** Publishes the delta that took the image from {@code baseVersion} to its current version. */
+  void publishDelta(long baseVersion, MetadataDelta delta) {
+    byte[] bytes = MetadataDelta.CODEC.encode(delta);
+    deltasByBaseVersion.put(
+        baseVersion, new MetadataUpdate(baseVersion, image.getVersion(), bytes));
+    deltaBytes += bytes.length;
+    while (deltasByBaseVersion.size() > MAX_DELTA_COUNT || deltaBytes > MAX_DELTA_BYTES) {
+      deltaBytes -= deltasByBaseVersion.pollFirstEntry().getValue().delta().length;
+    }
+    if (!publishScheduled) {
+      publishScheduled = true;
+      loop.runBeforeFlush(this::publishDue);
+    }
+  }
+
+  void discardDeltas() {
+    deltasByBaseVersion.clear();
+    deltaBytes = 0;
+  }
+
+  void publishDue() {
+    publishScheduled = false;
+    long nowNanos = loop.getMonotonicNanos();
+    List<Leadership> previous = leaderships;
+    leaderships = registry.getLeaderships(nowNanos);
+    boolean gainedLeadership = !previous.containsAll(leaderships);
+    subscribers.forEach(
+        (connection, subscriber) -> {
+          if (gainedLeadership) {
+            subscriber.nextAnnouncementNanos = 0;
+          }
+          publishTo(connection, subscriber, nowNanos);
+        });
+  }
+
+  /** A subscriber that reads slowly is skipped, and later gets a snapshot if it fell far behind. */
+  private void publishTo(Connection connection, Subscriber subscriber, long nowNanos) {
+    if (nowNanos >= subscriber.nextAnnouncementNanos && connection.isWritable()) {
+      subscriber.nextAnnouncementNanos = nowNanos + ANNOUNCEMENT_INTERVAL_NANOS;
+      connection.send(new Announcement(image.getVersion(), leaderships));
+    }
+    while (subscriber.followsMetadata
+        && subscriber.metadataVersion < image.getVersion()
+        && connection.isWritable()) {
+      MetadataUpdate delta =
+          subscriber.metadataVersion == 0
+              ? null
+              : deltasByBaseVersion.get(subscriber.metadataVersion);
+      MetadataUpdate update = delta != null ? delta : getSnapshot();
+      connection.send(update);
+      subscriber.metadataVersion = update.version();
+    }
+  }
+
+  private MetadataUpdate getSnapshot() {
+    if (snapshot == null || snapshot.version() != image.getVersion()) {
+      snapshot =
+          new MetadataUpdate(
+              0, image.getVersion(), MetadataDelta.CODEC.encode(image.createSnapshot()));
+    }
+    return snapshot;
+  }
+}

@@ -1,0 +1,142 @@
+package io.verdict.server.controller;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.message.ControllerMessage.PartitionReports;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports to the metadata leader on the partitions that one loop of a broker was appointed to lead.
+ */
+public final class PartitionReporter {
+  private static final long SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Unchanged reports are repeated this often, in case the metadata leader missed one. */
+  private static final long REPEAT_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  private static final long MAX_CAUGHT_UP_LAG = 256;
+
+  private static final class Appointment {
+    PartitionMetadata partition;
+    long lastServingNanos;
+    @Nullable PartitionReport sentReport;
+
+    Appointment(PartitionMetadata partition, long nowNanos) {
+      this.partition = partition;
+      lastServingNanos = nowNanos;
+    }
+  }
+
+  private final LoopContext context;
+  private final IntFunction<@Nullable Replica> replicasByGroupId;
+  private final long quorumTimeoutNanos;
+  private final Map<Integer, Appointment> appointments = new LinkedHashMap<>();
+
+  /** Starts reporting; every loop of a broker needs one reporter. */
+  public PartitionReporter(
+      LoopContext context,
+      IntFunction<@Nullable Replica> replicasByGroupId,
+      ControllerConfig config) {
+    this.context = context;
+    this.replicasByGroupId = replicasByGroupId;
+    quorumTimeoutNanos = config.quorumTimeout().toNanos();
+    context
+        .cluster()
+        .getMetadata()
+        .getPartitions()
+        .forEach(partition -> updateAppointment(partition.groupId()));
+    context
+        .cluster()
+        .addListener(
+            new ClusterView.Listener() {
+              @Override
+              public void onMetadataChange(int[] changedGroupIds) {
+                for (int groupId : changedGroupIds) {
+                  updateAppointment(groupId);
+                }
+              }
+
+              @Override
+              public void onRouteChange(int groupId) {
+                if (groupId == GroupIds.METADATA) {
+                  forgetSentReports();
+                }
+              }
+            });
+    context.loop().scheduleRepeating(SCAN_INTERVAL_NANOS, this::sendChangedReports);
+    context.loop().scheduleRepeating(REPEAT_INTERVAL_NANOS, this::forgetSentReports);
+  }
+
+  private void updateAppointment(int groupId) {
+    PartitionMetadata partition = context.cluster().getMetadata().getPartition(groupId);
+    Appointment appointment = appointments.get(groupId);
+    if (partition == null
+        || !context.ownsGroup(groupId)
+        || partition.leaderId() != context.identity().nodeId()
+        || partition.leaderIncarnationId() != context.identity().incarnationId()) {
+      appointments.remove(groupId);
+    } else if (appointment != null
+        && appointment.partition.leaderEpoch() == partition.leaderEpoch()) {
+      appointment.partition = partition;
+    } else {
+      appointments.put(groupId, new Appointment(partition, context.loop().getActiveNanos()));
+    }
+  }
+
+  private void forgetSentReports() {
+    appointments.values().forEach(appointment -> appointment.sentReport = null);
+  }
+
+  private void sendChangedReports() {
+    long nowNanos = context.loop().getActiveNanos();
+    List<PartitionReport> reports = new ArrayList<>();
+    for (Appointment appointment : appointments.values()) {
+      PartitionReport report = createReport(appointment, nowNanos);
+      if (report != null && !report.equals(appointment.sentReport)) {
+        appointment.sentReport = report;
+        reports.add(report);
+      }
+    }
+    if (!reports.isEmpty()
+        && !context.cluster().sendToLeader(GroupIds.METADATA, new PartitionReports(reports))) {
+      forgetSentReports();
+    }
+  }
+
+  /** Returns null while the appointee is not serving but still within its timeout. */
+  private @Nullable PartitionReport createReport(Appointment appointment, long nowNanos) {
+    PartitionMetadata partition = appointment.partition;
+    Replica replica = replicasByGroupId.apply(partition.groupId());
+    if (replica == null
+        || !replica.isLeader()
+        || replica.getTerm() != partition.leaderEpoch()
+        || !replica.hasQuorum()) {
+      return nowNanos - appointment.lastServingNanos > quorumTimeoutNanos
+          ? new PartitionReport(
+              partition.groupId(), partition.leaderEpoch(), false, List.of(), List.of())
+          : null;
+    }
+    appointment.lastServingNanos = nowNanos;
+    List<Integer> caughtUpNodeIds = new ArrayList<>();
+    for (int nodeId : partition.replicaNodeIds()) {
+      long lag = nodeId == partition.leaderId() ? 0 : replica.getReplicaLag(nodeId);
+      if (lag >= 0 && lag <= MAX_CAUGHT_UP_LAG) {
+        caughtUpNodeIds.add(nodeId);
+      }
+    }
+    return new PartitionReport(
+        partition.groupId(), partition.leaderEpoch(), true, replica.getVoters(), caughtUpNodeIds);
+  }
+}

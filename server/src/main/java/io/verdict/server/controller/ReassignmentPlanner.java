@@ -1,0 +1,127 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
+import io.verdict.protocol.metadata.PartitionChanges;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and completes reassignments. A reassignment adds the target brokers to the replicas; the
+ * partition's leader changes the membership; once it reports the target as its voters, the other
+ * replicas are removed.
+ */
+final class ReassignmentPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(ReassignmentPlanner.class);
+
+  private final ClusterMetadata metadata;
+  private final PartitionStates states;
+  private final int maxConcurrentCount;
+
+  ReassignmentPlanner(ClusterMetadata metadata, PartitionStates states, ControllerConfig config) {
+    this.metadata = metadata;
+    this.states = states;
+    maxConcurrentCount = config.maxConcurrentReassignments();
+  }
+
+  /**
+   * Sets a partition's target. New members need a new leader epoch: a report made for an earlier
+   * target could otherwise complete this reassignment, and delete a replica that has become a voter
+   * since.
+   */
+  static void setTargets(
+      PartitionChanges changes, PartitionMetadata partition, int[] targetNodeIds) {
+    int[] replicaNodeIds = NodeIds.createUnion(targetNodeIds, partition.replicaNodeIds());
+    changes.setReplicas(
+        partition.groupId(), replicaNodeIds, targetNodeIds, partition.initialVoters());
+    if (!NodeIds.haveSameMembers(targetNodeIds, partition.targetNodeIds())) {
+      changes.setLeader(
+          partition.groupId(),
+          partition.leaderId(),
+          partition.leaderIncarnationId(),
+          partition.leaderEpoch() + 1);
+    }
+  }
+
+  /** Completes finished reassignments, or else starts the next ones of a drain or rebalance. */
+  List<Change> planChanges() {
+    PartitionChanges completions = new PartitionChanges();
+    int activeCount = 0;
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      if (partition.isReassigning()) {
+        activeCount++;
+        if (hasReachedTarget(partition)) {
+          LOG.info(
+              "Partition group {} has moved to brokers {}",
+              partition.groupId(),
+              Arrays.toString(partition.targetNodeIds()));
+          completions.setReplicas(
+              partition.groupId(), partition.targetNodeIds(), partition.targetNodeIds(), List.of());
+        }
+      }
+    }
+    List<Change> changes = completions.toChanges();
+    if (changes.isEmpty() && metadata.getBrokers().stream().anyMatch(BrokerMetadata::draining)) {
+      changes = planDrain(maxConcurrentCount - activeCount);
+    }
+    if (changes.isEmpty() && metadata.isRebalancing() && activeCount == 0) {
+      changes = planRebalance();
+    }
+    return changes;
+  }
+
+  private boolean hasReachedTarget(PartitionMetadata partition) {
+    PartitionReport report = states.getCurrentReport(partition);
+    return report != null
+        && NodeIds.contains(partition.targetNodeIds(), partition.leaderId())
+        && NodeIds.haveSameMembers(
+            report.voters().stream().mapToInt(ReplicaId::nodeId).distinct().toArray(),
+            partition.targetNodeIds());
+  }
+
+  private List<Change> planDrain(int availableCount) {
+    ReplicaLayout layout = new ReplicaLayout(metadata);
+    PartitionChanges changes = new PartitionChanges();
+    int startedCount = 0;
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      // A partition that is already moving needs no slot, so a move onto a lost broker can be
+      // redirected.
+      boolean mayStart = startedCount < availableCount && isServing(partition);
+      if (partition.isReassigning() || mayStart) {
+        int[] targetNodeIds = layout.replaceDrainingBrokers(partition.targetNodeIds());
+        if (!Arrays.equals(targetNodeIds, partition.targetNodeIds())) {
+          setTargets(changes, partition, targetNodeIds);
+          startedCount++;
+        }
+      }
+    }
+    return changes.toChanges();
+  }
+
+  private boolean isServing(PartitionMetadata partition) {
+    PartitionReport report = states.getCurrentReport(partition);
+    return report != null && report.serving();
+  }
+
+  private List<Change> planRebalance() {
+    ReplicaLayout layout = new ReplicaLayout(metadata);
+    List<ReplicaLayout.Move> moves = layout.planBalancingMoves(maxConcurrentCount);
+    if (moves.isEmpty()) {
+      moves = layout.planPreferredLeaderSwaps();
+    }
+    if (moves.isEmpty()) {
+      LOG.info("The rebalance is complete");
+      return List.of(new SetRebalancing(false));
+    }
+    PartitionChanges changes = new PartitionChanges();
+    moves.forEach(move -> setTargets(changes, move.partition(), move.targetNodeIds()));
+    return changes.toChanges();
+  }
+}
