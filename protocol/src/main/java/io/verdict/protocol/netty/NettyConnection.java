@@ -1,0 +1,315 @@
+package io.verdict.protocol.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.verdict.protocol.codec.ByteWriter;
+import io.verdict.protocol.codec.MalformedDataException;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Network;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.TransportRules;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A connection of the native protocol. It holds no buffer while it is idle. */
+@SuppressWarnings("FutureReturnValueIgnored") // I/O failures arrive at exceptionCaught.
+final class NettyConnection extends ByteToMessageDecoder implements Connection {
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int MIN_SEND_BUFFER_BYTES = 1024;
+
+  private static final WriteBufferWaterMark SEND_LIMIT =
+      new WriteBufferWaterMark(TransportRules.MAX_UNSENT_BYTES, TransportRules.MAX_UNSENT_BYTES);
+
+  private final NettyLoop loop;
+  private final ConnectionHandler handler;
+  private final Runnable flushTask = this::flushSendBuffer;
+  private @Nullable Channel channel;
+  private @Nullable Peer peer;
+  private EventLoop.@Nullable Timer handshakeTimer;
+
+  /** The frames of this iteration, or those that wait for the handshake. */
+  private @Nullable ByteBuf sendBuffer;
+
+  private int previousFlushBytes;
+  private long lastReceiveNanos;
+  private boolean closed;
+
+  private NettyConnection(NettyLoop loop, ConnectionHandler handler) {
+    this.loop = loop;
+    this.handler = handler;
+    this.lastReceiveNanos = loop.getActiveNanos();
+  }
+
+  static Connection connect(
+      NettyLoop loop, Address address, int groupId, ConnectionHandler handler) {
+    NettyConnection connection = new NettyConnection(loop, handler);
+    connection.handshakeTimer =
+        loop.schedule(
+            TransportRules.HANDSHAKE_TIMEOUT_NANOS,
+            () -> connection.abort(CloseReason.LOST, "Handshake with " + address + " timed out"));
+    Handshake hello =
+        new Handshake.Hello(
+            Handshake.MIN_WIRE_VERSION,
+            Handshake.MAX_WIRE_VERSION,
+            loop.network.describeEndpoint(loop),
+            groupId);
+    loop.network.resolveAddress(
+        address, resolved -> loop.execute(() -> connection.connectChannel(resolved, hello)));
+    return connection;
+  }
+
+  /** Takes over an accepted channel whose handshake has succeeded. */
+  static void accept(NettyLoop loop, Channel channel, Peer peer, ConnectionHandler handler) {
+    NettyConnection connection = new NettyConnection(loop, handler);
+    connection.attachChannel(channel);
+    connection.completeHandshake(peer);
+  }
+
+  @Override
+  public void send(Message message) {
+    loop.checkThread();
+    if (closed) {
+      return;
+    }
+    ByteWriter writer = loop.encodeBuffer;
+    writer.clear();
+    MessageCodec.INSTANCE.encode(message, writer);
+    int messageBytes = writer.getSize();
+    TransportRules.checkMessageSize(message, messageBytes);
+    if (getUnsentBytes() + messageBytes > TransportRules.MAX_UNSENT_BYTES) {
+      abort(CloseReason.LOST, "Send buffer exceeds " + TransportRules.MAX_UNSENT_BYTES + " bytes");
+      return;
+    }
+    if (sendBuffer == null) {
+      int expectedBytes =
+          Math.max(
+              MIN_SEND_BUFFER_BYTES,
+              Math.min(2 * previousFlushBytes, SocketTransport.CACHED_BUFFER_BYTES));
+      sendBuffer =
+          PooledByteBufAllocator.DEFAULT.directBuffer(
+              Math.max(expectedBytes, Integer.BYTES + messageBytes));
+      loop.addFlushTask(flushTask);
+    }
+    sendBuffer.writeInt(messageBytes).writeBytes(writer.getArray(), 0, messageBytes);
+  }
+
+  @Override
+  public boolean isOpen() {
+    return peer != null && !closed;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && getUnsentBytes() <= TransportRules.HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public Peer getPeer() {
+    return requireNonNull(peer, "The connection has not opened");
+  }
+
+  @Override
+  public long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
+  @Override
+  public void close() {
+    loop.checkThread();
+    flushSendBuffer();
+    Channel openChannel = isOpen() ? channel : null;
+    if (openChannel == null) {
+      abort(CloseReason.LOCAL, "Closed locally");
+      return;
+    }
+    markClosed(CloseReason.LOCAL, "Closed locally");
+    EventLoop.Timer closeTimer = loop.schedule(CLOSE_TIMEOUT_NANOS, openChannel::close);
+    openChannel.closeFuture().addListener(unused -> closeTimer.cancel());
+    openChannel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  @Override
+  public String toString() {
+    return channel == null ? "unconnected" : channel.toString();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    lastReceiveNanos = loop.getActiveNanos();
+    try {
+      boolean received = true;
+      while (received && !closed && !loop.isStopped()) {
+        received = receiveFrame(input);
+      }
+    } catch (Throwable failure) {
+      loop.reportFatalError(failure);
+    }
+    if (closed) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    abort(CloseReason.LOST, "Closed by the remote end");
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    abort(CloseReason.LOST, cause.toString());
+  }
+
+  private void connectChannel(InetSocketAddress address, Handshake hello) {
+    if (closed) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      abort(CloseReason.LOST, "Cannot resolve host " + address.getHostString());
+      return;
+    }
+    Channel newChannel;
+    try {
+      newChannel = SocketTransport.createClientChannel();
+    } catch (ChannelException failure) {
+      abort(CloseReason.LOST, "Cannot create a socket: " + failure.getMessage());
+      return;
+    }
+    attachChannel(newChannel);
+    // Registration is synchronous on the loop's own thread. If it fails, so does the connect.
+    loop.ioLoop.register(newChannel);
+    newChannel
+        .connect(address)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                newChannel.writeAndFlush(hello.encodeFrame(), newChannel.voidPromise());
+              } else {
+                abort(
+                    classifyConnectFailure(result.cause()),
+                    String.valueOf(result.cause().getMessage()));
+              }
+            });
+  }
+
+  /** Timeouts are ConnectExceptions too, and only the message tells them from a refusal. */
+  private static CloseReason classifyConnectFailure(Throwable cause) {
+    boolean refused =
+        cause instanceof ConnectException && String.valueOf(cause.getMessage()).contains("refused");
+    return refused ? CloseReason.REFUSED : CloseReason.LOST;
+  }
+
+  private void attachChannel(Channel newChannel) {
+    channel = newChannel;
+    newChannel.config().setWriteBufferWaterMark(SEND_LIMIT);
+    newChannel.pipeline().addLast(this);
+  }
+
+  /** Delivers the next frame of {@code input}; returns false if it is incomplete or malformed. */
+  private boolean receiveFrame(ByteBuf input) {
+    if (input.readableBytes() < Integer.BYTES) {
+      return false;
+    }
+    int frameBytes = input.getInt(input.readerIndex());
+    int maxFrameBytes = peer == null ? Handshake.MAX_FRAME_BYTES : Network.MAX_MESSAGE_BYTES;
+    if (frameBytes < 0 || frameBytes > maxFrameBytes) {
+      abort(
+          CloseReason.LOST,
+          "Frame length " + frameBytes + " is outside the range from 0 to " + maxFrameBytes);
+      return false;
+    }
+    if (input.readableBytes() < Integer.BYTES + frameBytes) {
+      return false;
+    }
+    byte[] frame = loop.getDecodeBuffer(frameBytes);
+    input.skipBytes(Integer.BYTES).readBytes(frame, 0, frameBytes);
+    Object value;
+    try {
+      value = (peer == null ? Handshake.CODEC : MessageCodec.INSTANCE).decode(frame, 0, frameBytes);
+    } catch (MalformedDataException failure) {
+      abort(CloseReason.LOST, "Malformed frame: " + failure.getMessage());
+      return false;
+    }
+    if (value instanceof Message message && TransportRules.isPermitted(getPeer(), message)) {
+      loop.countReceivedMessage();
+      handler.onMessage(this, message);
+    } else if (value instanceof Handshake.Acceptance acceptance) {
+      completeHandshake(acceptance.endpoint().createPeer());
+    } else if (value instanceof Handshake.Rejection rejection) {
+      abort(CloseReason.REJECTED, rejection.reason());
+    } else {
+      abort(CloseReason.LOST, "The remote end may not send " + value.getClass().getName());
+    }
+    return true;
+  }
+
+  private void completeHandshake(Peer remotePeer) {
+    cancelHandshakeTimer();
+    peer = remotePeer;
+    loop.addFlushTask(flushTask);
+    handler.onOpen(this);
+  }
+
+  private long getUnsentBytes() {
+    long queuedBytes =
+        channel == null || !channel.isActive()
+            ? 0
+            : SEND_LIMIT.high() - channel.bytesBeforeUnwritable();
+    return queuedBytes + (sendBuffer == null ? 0 : sendBuffer.readableBytes());
+  }
+
+  private void flushSendBuffer() {
+    ByteBuf frames = sendBuffer;
+    if (frames != null && channel != null && isOpen()) {
+      sendBuffer = null;
+      previousFlushBytes = frames.readableBytes();
+      channel.writeAndFlush(frames, channel.voidPromise());
+    }
+  }
+
+  /** Closes the socket without writing what is buffered. */
+  private void abort(CloseReason reason, String detail) {
+    markClosed(reason, detail);
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+  }
+
+  private void markClosed(CloseReason reason, String detail) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    cancelHandshakeTimer();
+    if (sendBuffer != null) {
+      sendBuffer.release();
+      sendBuffer = null;
+    }
+    loop.execute(() -> handler.onClose(this, reason, detail));
+  }
+
+  private void cancelHandshakeTimer() {
+    if (handshakeTimer != null) {
+      handshakeTimer.cancel();
+      handshakeTimer = null;
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package io.verdict.protocol.netty;
+
+import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import io.verdict.protocol.codec.ByteWriter;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/** An event loop on its own thread, which drives Netty's I/O and timers. */
+public final class NettyLoop implements EventLoop {
+  /** In the past, so that a timestamp of zero is never recent. */
+  private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+
+  private static final int DECODE_BUFFER_BYTES = 256 << 10;
+  private static final Runnable END_OF_BATCH = () -> {};
+
+  final NettyNetwork network;
+  final int loopIndex;
+  final ManualIoEventLoop ioLoop;
+  final ByteWriter encodeBuffer = new ByteWriter();
+
+  private final byte[] decodeBuffer = new byte[DECODE_BUFFER_BYTES];
+  private final Thread thread;
+  private final LoopPacer pacer;
+  private final ActiveClock activeClock = new ActiveClock(getMonotonicNanos());
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private int receivedMessageCount;
+  private boolean stopRequested;
+
+  /** Once set, no task or handler runs and nothing more is flushed. */
+  private volatile boolean stopped;
+
+  NettyLoop(NettyNetwork network, int loopIndex, String threadName, long maxPacingNanos) {
+    this.network = network;
+    this.loopIndex = loopIndex;
+    this.pacer = new LoopPacer(maxPacingNanos, getMonotonicNanos());
+    this.thread = new FastThreadLocalThread(this::runLoop, threadName);
+    this.thread.setDaemon(true);
+    this.ioLoop =
+        new ManualIoEventLoop(thread, SocketTransport.createIoHandlerFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return tasks.isEmpty() && beforeFlushTasks.isEmpty();
+          }
+        };
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+  }
+
+  @Override
+  public long getActiveNanos() {
+    return activeClock.getActiveNanos(getMonotonicNanos());
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Drops {@code task} if the loop has stopped. */
+  @Override
+  public void execute(Runnable task) {
+    if (!stopped) {
+      tasks.add(task);
+      // A system call only if the loop is blocked waiting for I/O, not if it is running or pacing.
+      ioLoop.wakeup();
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return createTimer(ioLoop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS));
+  }
+
+  @Override
+  public Timer scheduleRepeating(long delayNanos, Runnable task) {
+    return createTimer(
+        ioLoop.scheduleWithFixedDelay(() -> runGuarded(task), delayNanos, delayNanos, NANOSECONDS));
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    checkThread();
+    beforeFlushTasks.add(task);
+  }
+
+  @Override
+  public Connection connect(Address address, int groupId, ConnectionHandler handler) {
+    checkThread();
+    return NettyConnection.connect(this, address, groupId, handler);
+  }
+
+  /** Flushes {@code channel} at the end of this iteration. Repeated calls are cheap. */
+  public void scheduleFlush(Channel channel) {
+    addFlushTask(channel::flush);
+  }
+
+  /** Stops this loop and passes {@code failure} to the network's fatal-error handler. */
+  public void reportFatalError(Throwable failure) {
+    if (!stopped) {
+      stopped = true;
+      network.reportFatalError(failure);
+    }
+  }
+
+  public boolean isCurrentThread() {
+    return Thread.currentThread() == thread;
+  }
+
+  void checkThread() {
+    check(isCurrentThread(), "Called from outside the thread of event loop %d", loopIndex);
+  }
+
+  void addFlushTask(Runnable task) {
+    checkThread();
+    flushTasks.add(task);
+  }
+
+  /** Returns an array of at least {@code byteCount} bytes, valid until the next call. */
+  byte[] getDecodeBuffer(int byteCount) {
+    return byteCount <= decodeBuffer.length ? decodeBuffer : new byte[byteCount];
+  }
+
+  void countReceivedMessage() {
+    receivedMessageCount++;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  /** Runs application code from a Netty callback, where an exception would only be logged. */
+  void runGuarded(Runnable task) {
+    if (!stopped) {
+      try {
+        task.run();
+      } catch (Throwable failure) {
+        reportFatalError(failure);
+      }
+    }
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void requestStop() {
+    execute(() -> stopRequested = true);
+  }
+
+  void waitUntilStopped() {
+    ioLoop.terminationFuture().awaitUninterruptibly();
+  }
+
+  private static Timer createTimer(Future<?> future) {
+    return () -> future.cancel(false);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // isTerminated reports the completion.
+  private void runLoop() {
+    try {
+      while (!stopRequested && !stopped) {
+        runIteration();
+      }
+    } catch (Throwable failure) {
+      reportFatalError(failure);
+    }
+    stopped = true;
+    tasks.clear();
+    ioLoop.shutdownGracefully(0, 0, NANOSECONDS);
+    while (!ioLoop.isTerminated()) {
+      ioLoop.runNow();
+    }
+  }
+
+  private void runIteration() {
+    long startNanos = getMonotonicNanos();
+    activeClock.recordTick(startNanos);
+    receivedMessageCount = 0;
+    int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS);
+    int taskCount = runSubmittedTasks();
+    runAllTasks(beforeFlushTasks);
+    runAllTasks(flushTasks);
+
+    // Messages are counted too because pacing merges them into fewer I/O events.
+    long endNanos = getMonotonicNanos();
+    pacer.recordEvents(Math.max(ioEventCount, receivedMessageCount) + taskCount, endNanos);
+    LockSupport.parkNanos(startNanos + pacer.getIntervalNanos() - endNanos);
+  }
+
+  /** Leaves the tasks that are submitted meanwhile to the next iteration, so I/O never starves. */
+  private int runSubmittedTasks() {
+    int taskCount = 0;
+    if (!tasks.isEmpty()) {
+      tasks.add(END_OF_BATCH);
+      for (Runnable task = tasks.remove();
+          task != END_OF_BATCH && !stopped;
+          task = tasks.remove()) {
+        task.run();
+        taskCount++;
+      }
+    }
+    return taskCount;
+  }
+
+  private void runAllTasks(Queue<Runnable> queue) {
+    while (!queue.isEmpty() && !stopped) {
+      queue.remove().run();
+    }
+  }
+}

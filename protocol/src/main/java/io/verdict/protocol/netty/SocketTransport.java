@@ -1,0 +1,55 @@
+package io.verdict.protocol.netty;
+
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Creates sockets for epoll where it is available, and for NIO elsewhere. */
+final class SocketTransport {
+  /** Netty caches buffers of up to this size per thread. */
+  static final int CACHED_BUFFER_BYTES = 32 << 10;
+
+  /** Reads at most 1 MiB per channel and iteration, so that one sender cannot starve the others. */
+  private static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
+      new FixedRecvByteBufAllocator(CACHED_BUFFER_BYTES).maxMessagesPerRead(32);
+
+  private static final boolean USE_EPOLL = Epoll.isAvailable();
+
+  private SocketTransport() {}
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static Channel createServerChannel() {
+    Channel channel = USE_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    return channel;
+  }
+
+  static Channel createClientChannel() {
+    Channel channel = USE_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    configureChannel(channel);
+    return channel;
+  }
+
+  /** Prepares a connecting or accepted channel, before any protocol handler is added. */
+  static void configureChannel(Channel channel) {
+    channel
+        .config()
+        .setAllocator(PooledByteBufAllocator.DEFAULT)
+        .setRecvByteBufAllocator(RECEIVE_ALLOCATOR);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+}

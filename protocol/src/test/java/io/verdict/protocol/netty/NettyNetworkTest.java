@@ -1,0 +1,360 @@
+package io.verdict.protocol.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
+import io.verdict.protocol.message.NodeMessage.StartupQuery;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.transaction.TransactionId;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NettyNetworkTest {
+  private static final NodeIdentity SERVER_IDENTITY = new NodeIdentity(new UUID(1, 1), 7, 8, 9);
+  private static final Message REQUEST = new GetNodeStatus(1);
+
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final NettyNetwork server = new NettyNetwork("server", 3, fatalErrors::add);
+  private final NettyNetwork client = new NettyNetwork("client", 1, fatalErrors::add);
+  private final EventLoop clientLoop = client.getLoops().get(0);
+  private final RecordingHandler clientHandler = new RecordingHandler();
+  private final RecordingHandler serverHandler = new RecordingHandler();
+  private Address address;
+  private Closeable listener;
+
+  @BeforeEach
+  void startEchoServer() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    server.setLocalIdentity(SERVER_IDENTITY);
+    serverHandler.echoing = true;
+    listener = server.listen(address, loopIndex -> serverHandler);
+  }
+
+  @AfterEach
+  void closeNetworks() {
+    client.close();
+    server.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void movesConnectionToLoopOfGroup() throws Exception {
+    for (int groupId : new int[] {0, 0, 0, 4, 4, 4, 8, 8, 8}) {
+      connectAndSend(groupId, REQUEST);
+      assertThat(clientHandler.peers.take())
+          .isEqualTo(new Peer(SERVER_IDENTITY, Peer.ANONYMOUS, groupId % 3, 3));
+      assertThat(serverHandler.peers.take()).isEqualTo(new Peer(null, Peer.ANONYMOUS, 0, 1));
+      assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);
+      assertThat(serverHandler.threadName).isEqualTo("server-loop-" + groupId % 3);
+    }
+  }
+
+  @Test
+  void preservesOrderAndLargePayloads() throws Exception {
+    Random random = new Random(1);
+    List<Write> writes = new ArrayList<>();
+    for (int index = 0; index < 2000; index++) {
+      byte[] payload = new byte[index == 1000 ? 15 << 20 : random.nextInt(3000)];
+      random.nextBytes(payload);
+      writes.add(createWrite(payload));
+    }
+    connectAndSend(1, writes.toArray(Message[]::new));
+    for (Write expected : writes) {
+      assertThat(((Write) clientHandler.messages.take()).batch()).isEqualTo(expected.batch());
+    }
+  }
+
+  @Test
+  void resolvesHostNames() throws Exception {
+    address = new Address("localhost", address.port());
+    connectAndSend(0, REQUEST);
+    assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void writesBufferedMessagesBeforeClosing() throws Exception {
+    serverHandler.echoing = false;
+    Connection connection = connectAndSend(2);
+    clientHandler.peers.take();
+    clientLoop.execute(
+        () -> {
+          connection.send(createWrite(new byte[8 << 20]));
+          connection.close();
+          connection.send(REQUEST);
+        });
+    assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.LOCAL);
+    assertThat(serverHandler.closeReasons.take()).isEqualTo(CloseReason.LOST);
+    assertThat(serverHandler.messages).singleElement().isInstanceOf(Write.class);
+    client.close();
+    assertThat(clientHandler.closeReasons).isEmpty();
+  }
+
+  @Test
+  void reportsRefusalAfterListenerCloses() throws Exception {
+    listener.close();
+    connectAndSend(0, REQUEST);
+    assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.REFUSED);
+  }
+
+  @Test
+  void reportsAddressInUse() {
+    assertThatThrownBy(() -> client.listen(address, loopIndex -> clientHandler))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(address.toString());
+  }
+
+  @Test
+  void listensFromLoopThread() throws Exception {
+    listener.close();
+    callOnLoop(
+        server.getLoops().get(1),
+        () -> {
+          try {
+            server.listen(address, loopIndex -> serverHandler).close();
+            return server.listen(address, loopIndex -> serverHandler);
+          } catch (IOException failure) {
+            throw new AssertionError(failure);
+          }
+        });
+    connectAndSend(0, REQUEST);
+    assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void rejectsNodeOfAnotherCluster() throws Exception {
+    client.setLocalIdentity(new NodeIdentity(new UUID(2, 2), 1, 1, 1));
+    connectAndSend(1, REQUEST);
+    assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.REJECTED);
+    assertThat(serverHandler.peers).isEmpty();
+  }
+
+  @Test
+  void acceptsNodeOnlyMessagesFromNodesOnly() throws Exception {
+    connectAndSend(0, new StartupQuery());
+    assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.LOST);
+    assertThat(serverHandler.messages).isEmpty();
+
+    client.setLocalIdentity(new NodeIdentity(NodeIdentity.UNKNOWN_CLUSTER_ID, 1, 1, 1));
+    connectAndSend(0, new StartupQuery());
+    assertThat(serverHandler.messages.take()).isEqualTo(new StartupQuery());
+  }
+
+  @Test
+  void rejectsUnsupportedWireVersions() throws Exception {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      assertThat(exchangeHandshake(socket, 98, 99)).isInstanceOf(Handshake.Rejection.class);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ffffffff", "01000001", "00000000", "000000027f7f"})
+  void closesOnlyTheConnectionWithMalformedFrame(String hex) throws Exception {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      Handshake.Acceptance acceptance = (Handshake.Acceptance) exchangeHandshake(socket, 1, 99);
+      assertThat(acceptance.wireVersion()).isEqualTo(Handshake.MAX_WIRE_VERSION);
+      socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    connectAndSend(0, REQUEST);
+    assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d656524400100000", "d65652440000000109", "0000000a"})
+  void closesConnectionWithoutValidHandshake(String hex) throws Exception {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void boundsSendBufferWhenReceiverStopsReading() throws Exception {
+    Connection connection = connectAndSend(0);
+    clientHandler.peers.take();
+    CompletableFuture<Void> resumeSignal = new CompletableFuture<>();
+    server.getLoops().get(0).execute(resumeSignal::join);
+    Write write = createWrite(new byte[1 << 20]);
+    long writableBytes = 0;
+    long acceptedBytes = 0;
+    try {
+      while (callOnLoop(clientLoop, connection::isOpen)) {
+        clientLoop.execute(() -> connection.send(write));
+        acceptedBytes += write.batch().length;
+        writableBytes += callOnLoop(clientLoop, connection::isWritable) ? write.batch().length : 0;
+      }
+    } finally {
+      resumeSignal.complete(null);
+    }
+    assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.LOST);
+    assertThat(acceptedBytes).isGreaterThanOrEqualTo(TransportRules.MAX_UNSENT_BYTES);
+    assertThat(writableBytes).isBetween(1L, acceptedBytes / 2);
+  }
+
+  @Test
+  void passesOtherProtocolToKafkaHandlerRoundRobin() throws Exception {
+    BlockingQueue<Integer> loopIndexes = new LinkedBlockingQueue<>();
+    server.setKafkaHandler(
+        (channel, loopIndex, loop) -> {
+          loopIndexes.add(loopIndex);
+          channel
+              .pipeline()
+              .addLast(
+                  new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object bytes) {
+                      var unused = context.write(bytes);
+                      loop.scheduleFlush(channel);
+                    }
+                  });
+        });
+    byte[] request = {0, 0, 0, 2, 5, 6};
+    for (int connectionIndex = 0; connectionIndex < 3; connectionIndex++) {
+      try (Socket socket = new Socket(address.host(), address.port())) {
+        for (int requestIndex = 0; requestIndex < 2; requestIndex++) {
+          socket.getOutputStream().write(request);
+          assertThat(socket.getInputStream().readNBytes(request.length)).isEqualTo(request);
+        }
+      }
+    }
+    assertThat(loopIndexes).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void flushesNothingAfterFatalError() throws Exception {
+    RuntimeException failure = new IllegalStateException("Expected failure");
+    serverHandler.failure = failure;
+    connectAndSend(0, REQUEST);
+    assertThat(fatalErrors.take()).isSameAs(failure);
+    assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.LOST);
+    assertThat(clientHandler.messages).isEmpty();
+  }
+
+  @Test
+  void runsTasksAndTimersInOrder() throws Exception {
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    clientLoop.execute(
+        () -> {
+          clientLoop.schedule(0, () -> events.add("cancelled")).cancel();
+          clientLoop.schedule(Long.MAX_VALUE, () -> events.add("never"));
+          clientLoop.schedule(MILLISECONDS.toNanos(5), () -> events.add("timer"));
+          clientLoop.runBeforeFlush(
+              () -> clientLoop.runBeforeFlush(() -> events.add("beforeFlush")));
+          events.add("task");
+        });
+    assertThat(List.of(events.take(), events.take(), events.take()))
+        .containsExactly("task", "beforeFlush", "timer");
+  }
+
+  @Test
+  void excludesBlockedTimeFromActiveClock() throws Exception {
+    long elapsedActiveNanos =
+        callOnLoop(
+            clientLoop,
+            () -> {
+              long startNanos = clientLoop.getActiveNanos();
+              new CompletableFuture<>().completeOnTimeout(true, 400, MILLISECONDS).join();
+              return clientLoop.getActiveNanos() - startNanos;
+            });
+    assertThat(elapsedActiveNanos).isBetween(0L, 2 * ActiveClock.TICK_INTERVAL_NANOS);
+  }
+
+  private Connection connectAndSend(int groupId, Message... messages) throws Exception {
+    return callOnLoop(
+        clientLoop,
+        () -> {
+          Connection connection = clientLoop.connect(address, groupId, clientHandler);
+          List.of(messages).forEach(connection::send);
+          return connection;
+        });
+  }
+
+  private static <T> T callOnLoop(EventLoop loop, Supplier<T> supplier) throws Exception {
+    return CompletableFuture.supplyAsync(supplier, loop).get(30, SECONDS);
+  }
+
+  private static Write createWrite(byte[] payload) {
+    return new Write(0, new TransactionId(1, 2, 3, 4), 0, 0, 1000, payload);
+  }
+
+  private static Handshake exchangeHandshake(Socket socket, int minVersion, int maxVersion)
+      throws IOException {
+    Handshake hello =
+        new Handshake.Hello(minVersion, maxVersion, new Handshake.Endpoint(null, 0, 1), 0);
+    socket.setTcpNoDelay(true);
+    for (byte value : ByteBufUtil.getBytes(hello.encodeFrame())) {
+      socket.getOutputStream().write(value);
+    }
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return Handshake.CODEC.decode(input.readNBytes(input.readInt()));
+  }
+
+  private static final class RecordingHandler implements ConnectionHandler {
+    final BlockingQueue<Peer> peers = new LinkedBlockingQueue<>();
+    final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+    final BlockingQueue<CloseReason> closeReasons = new LinkedBlockingQueue<>();
+    volatile boolean echoing;
+    volatile RuntimeException failure;
+    volatile String threadName;
+
+    @Override
+    public void onOpen(Connection connection) {
+      peers.add(connection.getPeer());
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      threadName = Thread.currentThread().getName();
+      messages.add(message);
+      if (echoing) {
+        connection.send(message);
+      }
+      if (failure != null) {
+        throw failure;
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, CloseReason reason, String detail) {
+      closeReasons.add(reason);
+    }
+  }
+}

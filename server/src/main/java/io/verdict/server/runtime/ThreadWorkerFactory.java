@@ -1,0 +1,77 @@
+package io.verdict.server.runtime;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+
+/** Gives each worker a daemon thread. Submitters bound the number of tasks that they queue. */
+public final class ThreadWorkerFactory implements Worker.Factory, AutoCloseable {
+  private static final Worker.Task STOP = () -> {};
+
+  private final String namePrefix;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final List<ThreadWorker> workers = new ArrayList<>();
+
+  /**
+   * Creates a factory.
+   *
+   * @param fatalErrorHandler receives an exception that escaped a task; that worker runs no further
+   *     task, because a later fsync could report success for writes that were lost
+   */
+  public ThreadWorkerFactory(String namePrefix, Consumer<Throwable> fatalErrorHandler) {
+    this.namePrefix = namePrefix;
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  @Override
+  public synchronized Worker createWorker(String name) {
+    ThreadWorker worker = new ThreadWorker(namePrefix + "-" + name);
+    workers.add(worker);
+    worker.thread.start();
+    return worker;
+  }
+
+  /** Waits for the tasks submitted so far; later ones never run. */
+  @Override
+  public void close() {
+    List<ThreadWorker> stoppingWorkers;
+    synchronized (this) {
+      stoppingWorkers = List.copyOf(workers);
+    }
+    // An interrupt would close the FileChannel that the task is using.
+    stoppingWorkers.forEach(worker -> worker.submit(STOP));
+    for (ThreadWorker worker : stoppingWorkers) {
+      if (worker.thread != Thread.currentThread()) {
+        Uninterruptibles.joinUninterruptibly(worker.thread);
+      }
+    }
+  }
+
+  private final class ThreadWorker implements Worker {
+    private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
+    private final Thread thread;
+
+    ThreadWorker(String threadName) {
+      thread = new Thread(this::runTasks, threadName);
+      thread.setDaemon(true);
+    }
+
+    @Override
+    public void submit(Task task) {
+      tasks.add(task);
+    }
+
+    private void runTasks() {
+      try {
+        for (Task task = tasks.take(); task != STOP; task = tasks.take()) {
+          task.run();
+        }
+      } catch (Throwable failure) {
+        fatalErrorHandler.accept(failure);
+      }
+    }
+  }
+}
