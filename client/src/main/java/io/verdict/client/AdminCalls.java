@@ -1,0 +1,262 @@
+package io.verdict.client;
+
+import io.verdict.client.AdminSession.Call;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol of each admin call. Confined to the event loop. */
+final class AdminCalls {
+  /** How long a cluster description waits for leaders before it reports their absence. */
+  private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final AdminSession session;
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final long timeoutNanos;
+
+  AdminCalls(EventLoop loop, ClientConfig config) {
+    this.loop = loop;
+    session = new AdminSession(loop, config);
+    view = session.cluster;
+    timeoutNanos = config.getNanos("default.api.timeout.ms");
+  }
+
+  void resolveOutcome(Call<FinalOutcome> call, Handle handle) {
+    handle.checkCluster(session.getDescription().clusterId());
+    if (handle instanceof TransactionHandle transaction) {
+      requestDecision(
+          call,
+          transaction,
+          true,
+          decision -> call.complete(Decisions.toOutcome(transaction, Objects.requireNonNull(decision))));
+    } else if (handle instanceof KeyHandle key) {
+      requestKey(
+          call,
+          key.key(),
+          requestId -> new CoordinatorMessage.ResolveKey(requestId, key.key(), key.logTimeMillis()),
+          status -> call.complete(toOutcome(key, status)));
+    }
+  }
+
+  void getStatus(Call<TransactionStatus> call, TransactionHandle handle) {
+    handle.checkCluster(session.getDescription().clusterId());
+    requestDecision(call, handle, false, decision -> call.complete(toStatus(handle, decision)));
+  }
+
+  void lookupKey(Call<KeyStatus> call, String key) {
+    requestKey(call, key, requestId -> new CoordinatorMessage.LookupKey(requestId, key), call::complete);
+  }
+
+  void resolveKey(Call<KeyStatus> call, String key) {
+    requestKey(
+        call,
+        key,
+        requestId ->
+            new CoordinatorMessage.ResolveKey(requestId, key, CoordinatorMessage.ResolveKey.NO_HANDLE),
+        call::complete);
+  }
+
+  void performOperation(Call<Void> call, AdminOperation operation) {
+    view.sendAdminRequest(
+        operation,
+        false,
+        timeoutNanos - (loop.getMonotonicNanos() - call.startNanos),
+        response -> {
+          if (response.error() == ErrorCode.NONE) {
+            call.complete(null);
+          } else {
+            call.fail(new VerdictException(response.error(), response.detail()));
+          }
+        });
+  }
+
+  void listTopics(Call<List<String>> call) {
+    runWithMetadata(
+        call,
+        () ->
+            call.complete(
+                view.getMetadata().getTopics().stream().map(TopicMetadata::name).sorted().toList()));
+  }
+
+  void describeTopic(Call<TopicDescription> call, String name) {
+    runWithMetadata(
+        call,
+        () -> {
+          TopicMetadata topic = view.getMetadata().getTopic(name);
+          if (topic == null) {
+            throw new VerdictException(ErrorCode.UNKNOWN_TOPIC, "Topic '" + name + "' does not exist");
+          }
+          call.complete(TopicDescription.describeTopic(topic, view));
+        });
+  }
+
+  void describeCluster(Call<ClusterStatus> call) {
+    long deadlineNanos = loop.getMonotonicNanos() + LEADER_TIMEOUT_NANOS;
+    call.runWhen(
+        "the controllers",
+        () ->
+            loop.getMonotonicNanos() >= deadlineNanos
+                || (view.getMetadata().getVersion() > 0 && getClusterStatus().hasQuorum()),
+        () -> call.complete(getClusterStatus()));
+  }
+
+  void getNodeStatus(Call<NodeMessage.NodeStatus> call, int nodeId) {
+    call.runWhen(
+        "the controllers",
+        () -> view.getMetadata().getVersion() > 0 || hasNode(nodeId),
+        () -> {
+          if (!hasNode(nodeId)) {
+            throw new IllegalArgumentException("The cluster has no node " + nodeId);
+          }
+          long requestId = session.createRequestId();
+          call.sendRequest(
+              requestId,
+              GroupIds.METADATA,
+              nodeId,
+              new NodeMessage.GetNodeStatus(requestId),
+              response -> call.complete((NodeMessage.NodeStatus) response));
+        });
+  }
+
+  void listOpenTransactions(Call<List<OpenTransaction>> call) {
+    runWithMetadata(call, () -> requestOpenTransactions(call));
+  }
+
+  private void requestOpenTransactions(Call<List<OpenTransaction>> call) {
+    List<BrokerMessage.OpenTransaction> reports = new ArrayList<>();
+    Set<Integer> pendingNodeIds = new HashSet<>();
+    for (BrokerMetadata broker : view.getMetadata().getBrokers()) {
+      if (broker.alive()) {
+        long requestId = session.createRequestId();
+        pendingNodeIds.add(broker.nodeId());
+        call.sendRequest(
+            requestId,
+            GroupIds.METADATA,
+            broker.nodeId(),
+            new BrokerMessage.ListOpenTransactions(requestId),
+            response -> {
+              reports.addAll(((BrokerMessage.OpenTransactionList) response).transactions());
+              pendingNodeIds.remove(broker.nodeId());
+            });
+      }
+    }
+    call.runWhen(
+        "the brokers",
+        () -> pendingNodeIds.stream().noneMatch(this::isBrokerAlive),
+        () ->
+            call.complete(
+                OpenTransaction.mergeReports(
+                    reports, session.getDescription().clusterId(), view.getMetadata())));
+  }
+
+  private boolean isBrokerAlive(int nodeId) {
+    BrokerMetadata broker = view.getMetadata().getBroker(nodeId);
+    return broker != null && broker.alive();
+  }
+
+  private boolean hasNode(int nodeId) {
+    return getClusterStatus().getNodeIds().contains(nodeId);
+  }
+
+  private ClusterStatus getClusterStatus() {
+    return ClusterStatus.describeCluster(session.getDescription(), view);
+  }
+
+  private void runWithMetadata(Call<?> call, Runnable action) {
+    call.runWhen("the controllers", () -> view.getMetadata().getVersion() > 0, action);
+  }
+
+  private void requestDecision(
+      Call<?> call, TransactionHandle handle, boolean resolve, Consumer<@Nullable Decision> onDecision) {
+    TransactionId id = handle.transactionId();
+    int shardCount = session.getDescription().shardCount();
+    if (id.shard() < 0 || id.shard() >= shardCount) {
+      throw new IllegalArgumentException(
+          "The handle names shard %d, but the cluster has %d shards".formatted(id.shard(), shardCount));
+    }
+    call.sendRequest(
+        new AdminSession.StatusKey(id, resolve),
+        GroupIds.getShardGroupId(id.shard()),
+        NodeIdentity.NO_NODE,
+        resolve
+            ? new CoordinatorMessage.AbortTransaction(id, new int[0], AbortReason.RESOLVED)
+            : new CoordinatorMessage.GetTransactionStatus(id),
+        response -> onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
+  }
+
+  private void requestKey(
+      Call<?> call, String key, LongFunction<Message> createRequest, Consumer<KeyStatus> onStatus) {
+    int shard = Shards.getKeyShard(key, session.getDescription().shardCount());
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(shard),
+        NodeIdentity.NO_NODE,
+        createRequest.apply(requestId),
+        response -> {
+          CoordinatorMessage.KeyStatus status = (CoordinatorMessage.KeyStatus) response;
+          onStatus.accept(
+              new KeyStatus(
+                  key,
+                  status.state(),
+                  toHandle(status.winner()),
+                  shard,
+                  status.logIndex(),
+                  Duration.ofMillis(status.retentionMillis())));
+        });
+  }
+
+  private static FinalOutcome toOutcome(KeyHandle handle, KeyStatus status) {
+    if (status.state() == KeyState.CLOSED) {
+      return new Aborted(
+          handle, AbortReason.KEY_CLOSED, null, Decisions.describeReason(AbortReason.KEY_CLOSED));
+    }
+    return new Committed(Objects.requireNonNull(status.winner()), false, 0, List.of());
+  }
+
+  private TransactionStatus toStatus(TransactionHandle handle, @Nullable Decision decision) {
+    int shard = handle.transactionId().shard();
+    if (decision == null) {
+      return new TransactionStatus(handle, TransactionStatus.State.OPEN, shard, 0, null, null);
+    }
+    return new TransactionStatus(
+        handle,
+        decision.isCommitted() ? TransactionStatus.State.COMMITTED : TransactionStatus.State.ABORTED,
+        shard,
+        decision.logIndex(),
+        decision.abortReason(),
+        toHandle(decision.keyWinner()));
+  }
+
+  private @Nullable TransactionHandle toHandle(@Nullable TransactionId id) {
+    return id == null ? null : new TransactionHandle(session.getDescription().clusterId(), id);
+  }
+}

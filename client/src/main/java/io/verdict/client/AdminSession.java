@@ -1,0 +1,256 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The admin client's calls in progress and their requests. Confined to the event loop. */
+final class AdminSession implements ConnectionHandler, ClusterView.Listener {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  final ClusterClient cluster;
+
+  private final EventLoop loop;
+  private final ClientConfig config;
+  private final EventLoop.Timer timer;
+
+  /** Keyed by request id or {@link StatusKey}, with the calls that wait for the response. */
+  private final RequestTable<Object, List<Waiter>> requests;
+
+  /** They share one timeout, so the first has the earliest deadline. */
+  private final Set<Call<?>> calls = new LinkedHashSet<>();
+
+  private List<Condition> conditions = new ArrayList<>();
+  private long nextRequestId;
+
+  /** Responses about a transaction carry no request id, so equal requests share one entry. */
+  record StatusKey(TransactionId transactionId, boolean needsDecision) {}
+
+  private record Waiter(Call<?> call, Consumer<Message> onResponse) {}
+
+  private record Condition(Call<?> call, BooleanSupplier isMet, Runnable action) {}
+
+  /** One call of the admin client. */
+  final class Call<T> {
+    final long startNanos = loop.getMonotonicNanos();
+    private final CompletableFuture<T> future;
+    private final List<Object> requestKeys = new ArrayList<>(1);
+    private String pendingStep = "";
+
+    private Call(CompletableFuture<T> future) {
+      this.future = future;
+    }
+
+    /** Runs {@code action} once {@code isMet}; {@code step} describes the wait in a timeout. */
+    void runWhen(String step, BooleanSupplier isMet, Runnable action) {
+      if (isMet.getAsBoolean()) {
+        runAction(action);
+      } else {
+        pendingStep = step;
+        conditions.add(new Condition(this, isMet, action));
+      }
+    }
+
+    /** Resends {@code message} until a response without a retriable error arrives. */
+    void sendRequest(
+        Object key, int groupId, int nodeId, Message message, Consumer<Message> onResponse) {
+      pendingStep = "";
+      requestKeys.add(key);
+      RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+      if (request == null) {
+        request = new RequestTable.Request<>(groupId, nodeId, message, new ArrayList<>(1));
+        requests.addRequest(key, request);
+      }
+      request.state.add(new Waiter(this, onResponse));
+    }
+
+    void complete(@Nullable T result) {
+      removeCall();
+      future.complete(result);
+    }
+
+    void fail(RuntimeException failure) {
+      removeCall();
+      future.completeExceptionally(failure);
+    }
+
+    private void runAction(Runnable action) {
+      try {
+        if (calls.contains(this)) {
+          action.run();
+        }
+      } catch (RuntimeException failure) {
+        fail(failure);
+      }
+    }
+
+    private void removeCall() {
+      calls.remove(this);
+      for (Object key : requestKeys) {
+        RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+        if (request != null) {
+          request.state.removeIf(waiter -> waiter.call().equals(this));
+          if (request.state.isEmpty()) {
+            requests.removeRequest(key);
+          }
+        }
+      }
+    }
+
+    private String describeWait() {
+      for (Object key : requestKeys) {
+        RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+        if (request != null) {
+          return request.describeTarget();
+        }
+      }
+      return pendingStep.isEmpty() ? "the metadata leader" : pendingStep;
+    }
+  }
+
+  AdminSession(EventLoop loop, ClientConfig config) {
+    this.loop = loop;
+    this.config = config;
+    cluster =
+        new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.CLIENT);
+    cluster.addListener(this);
+    requests = new RequestTable<>(loop, cluster, config);
+    timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
+  }
+
+  /** Runs {@code action} once the cluster's description is known. */
+  <T> void startCall(CompletableFuture<T> future, Consumer<Call<T>> action) {
+    Call<T> call = new Call<>(future);
+    calls.add(call);
+    call.runWhen(
+        "a server of bootstrap.servers=" + config.getBootstrapAddresses(),
+        () -> cluster.getDescription() != null,
+        () -> action.accept(call));
+  }
+
+  ClusterDescription getDescription() {
+    return Objects.requireNonNull(cluster.getDescription());
+  }
+
+  long createRequestId() {
+    return nextRequestId++;
+  }
+
+  void close() {
+    timer.cancel();
+    for (Call<?> call : List.copyOf(calls)) {
+      call.fail(new IllegalStateException("The admin client was closed before the call ended"));
+    }
+    requests.clearRequests();
+    cluster.close();
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (message instanceof CoordinatorMessage.TransactionStatus status) {
+      deliverResponse(new StatusKey(status.transactionId(), false), status.error(), message);
+      if (status.decision() != null || status.error() != ErrorCode.NONE) {
+        deliverResponse(new StatusKey(status.transactionId(), true), status.error(), message);
+      }
+    } else if (message instanceof CoordinatorMessage.KeyStatus status) {
+      deliverResponse(status.requestId(), status.error(), message);
+    } else if (message instanceof BrokerMessage.OpenTransactionList list) {
+      deliverResponse(list.requestId(), list.error(), message);
+      checkConditions();
+    } else if (message instanceof NodeMessage.NodeStatus status) {
+      deliverResponse(status.requestId(), ErrorCode.NONE, message);
+    }
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    if (!GroupIds.isPartition(groupId)) {
+      requests.resendToGroup(groupId);
+      checkConditions();
+    }
+  }
+
+  @Override
+  public void onMetadataChange(int[] changedGroupIds) {
+    checkConditions();
+  }
+
+  private void deliverResponse(Object key, ErrorCode error, Message response) {
+    RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+    if (request == null) {
+      return;
+    }
+    if (RequestTable.isRetriable(error)) {
+      requests.resendAfterBackoff(request);
+      return;
+    }
+    requests.removeRequest(key);
+    for (Waiter waiter : request.state) {
+      if (error == ErrorCode.NONE) {
+        waiter.call().runAction(() -> waiter.onResponse().accept(response));
+      } else {
+        waiter.call().fail(new VerdictException(error, describeError(error, request)));
+      }
+    }
+  }
+
+  private static String describeError(ErrorCode error, RequestTable.Request<?> request) {
+    return switch (error) {
+      case EXPIRED ->
+          "The key handle was first resolved after its resolve window, and its key is no longer"
+              + " stored; it may have been committed (EXPIRED)";
+      case UNKNOWN_PRODUCER ->
+          "This cluster never issued the handle's producer id and epoch (UNKNOWN_PRODUCER)";
+      default -> "The request was rejected by " + request.describeTarget() + ": " + error;
+    };
+  }
+
+  private void checkConditions() {
+    List<Condition> earlier = conditions;
+    conditions = new ArrayList<>();
+    for (Condition condition : earlier) {
+      if (condition.isMet().getAsBoolean()) {
+        condition.call().runAction(condition.action());
+      } else if (calls.contains(condition.call())) {
+        conditions.add(condition);
+      }
+    }
+  }
+
+  private void advanceTime() {
+    checkConditions();
+    long expiredStartNanos = loop.getMonotonicNanos() - config.getNanos("default.api.timeout.ms");
+    while (!calls.isEmpty() && calls.iterator().next().startNanos <= expiredStartNanos) {
+      Call<?> call = calls.iterator().next();
+      String error = cluster.getLastConnectionError();
+      call.fail(
+          new VerdictException(
+              ErrorCode.TIMED_OUT,
+              "No answer from %s within default.api.timeout.ms=%d%s"
+                  .formatted(
+                      call.describeWait(),
+                      config.getLong("default.api.timeout.ms"),
+                      error == null ? "" : "; last error: " + error)));
+    }
+  }
+}

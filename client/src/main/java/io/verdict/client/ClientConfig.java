@@ -1,0 +1,153 @@
+package io.verdict.client;
+
+import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
+import static org.apache.kafka.common.config.ConfigDef.Range.between;
+
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.transaction.Limits;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.CaseInsensitiveValidString;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.Type;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validated client properties. The producer and the admin client accept the same names, so that one
+ * file serves both.
+ */
+final class ClientConfig {
+  /** Leaves time to deliver the outcome within the promised 10 s, even from the watchdog. */
+  private static final int MAX_COMMIT_TIMEOUT_MILLIS = 9_500;
+
+  private static final ConfigDef DEFINITION = new ConfigDef();
+
+  static {
+    define("bootstrap.servers", Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
+    define("client.id", Type.STRING, "verdict-client", null);
+    define("default.api.timeout.ms", Type.INT, 30_000, atLeast(1));
+    define("retry.backoff.ms", Type.INT, 10, between(1, 1_000));
+    define("retry.backoff.max.ms", Type.INT, 200, between(1, 1_000));
+    define("max.block.ms", Type.INT, 30_000, atLeast(1));
+    define("transactional.id", Type.STRING, null, null);
+    define(
+        "transaction.timeout.ms",
+        Type.INT,
+        Limits.DEFAULT_TRANSACTION_TIMEOUT_MILLIS,
+        between(1, Limits.MAX_TRANSACTION_TIMEOUT_MILLIS));
+    define(
+        "commit.timeout.ms",
+        Type.INT,
+        MAX_COMMIT_TIMEOUT_MILLIS,
+        between(1, MAX_COMMIT_TIMEOUT_MILLIS));
+    define("max.in.flight.transactions", Type.INT, 1_000, between(1, Limits.MAX_IN_FLIGHT_TRANSACTIONS));
+    define("buffer.memory", Type.LONG, 32L << 20, atLeast(1));
+    define(
+        "compression.type",
+        Type.STRING,
+        "none",
+        CaseInsensitiveValidString.in("none", "gzip", "snappy", "lz4", "zstd"));
+    define("key.serializer", Type.CLASS, null, null);
+    define("value.serializer", Type.CLASS, null, null);
+    // Common in Kafka configurations; the only accepted values describe what always happens.
+    define("acks", Type.STRING, "all", CaseInsensitiveValidString.in("all", "-1"));
+    define("enable.idempotence", Type.BOOLEAN, true, ClientConfig::requireTrue);
+  }
+
+  private final Map<String, Object> properties = new TreeMap<>();
+  private final Map<String, Object> values;
+  private final List<Address> bootstrapAddresses;
+
+  /** Throws {@link IllegalArgumentException} for an unknown, repeated or invalid property. */
+  ClientConfig(Map<?, ?> source) {
+    for (Map.Entry<?, ?> entry : source.entrySet()) {
+      String name = String.valueOf(entry.getKey()).strip().toLowerCase(Locale.ROOT);
+      if (!DEFINITION.names().contains(name) && !name.matches("((key|value)\\.)?serializer\\..+")) {
+        throw new IllegalArgumentException(
+            "Unknown client property '%s'; the accepted properties are %s"
+                .formatted(entry.getKey(), new TreeSet<>(DEFINITION.names())));
+      }
+      if (entry.getValue() != null && properties.put(name, entry.getValue()) != null) {
+        throw new IllegalArgumentException("Client property '" + name + "' is set twice");
+      }
+    }
+    try {
+      values = DEFINITION.parse(properties);
+    } catch (ConfigException exception) {
+      throw new IllegalArgumentException(exception.getMessage(), exception);
+    }
+    List<?> servers = (List<?>) getValue("bootstrap.servers");
+    bootstrapAddresses =
+        Address.parseList(String.join(",", servers.stream().map(String::valueOf).toList()));
+    String transactionalId = getTransactionalId();
+    if (transactionalId != null) {
+      Limits.checkKey("transactional.id", transactionalId);
+    }
+  }
+
+  List<Address> getBootstrapAddresses() {
+    return bootstrapAddresses;
+  }
+
+  @Nullable String getTransactionalId() {
+    return (String) values.get("transactional.id");
+  }
+
+  String getString(String name) {
+    return (String) getValue(name);
+  }
+
+  long getLong(String name) {
+    return ((Number) getValue(name)).longValue();
+  }
+
+  /** Returns a property given in milliseconds. */
+  long getNanos(String name) {
+    return TimeUnit.MILLISECONDS.toNanos(getLong(name));
+  }
+
+  /** Instantiates and configures the class named by {@code key.serializer} or its counterpart. */
+  @SuppressWarnings("unchecked") // As in Kafka, the caller vouches for the class's type argument.
+  <T> Serializer<T> createSerializer(boolean isKey) {
+    String name = isKey ? "key.serializer" : "value.serializer";
+    if (!(values.get(name) instanceof Class<?> type) || !Serializer.class.isAssignableFrom(type)) {
+      throw new IllegalArgumentException(
+          "Client property '" + name + "' must name a class that implements Kafka's Serializer");
+    }
+    try {
+      Serializer<T> serializer = (Serializer<T>) Utils.newInstance(type);
+      serializer.configure(properties, isKey);
+      return serializer;
+    } catch (KafkaException exception) {
+      throw new IllegalArgumentException("Cannot create " + name + "=" + type.getName(), exception);
+    }
+  }
+
+  private Object getValue(String name) {
+    return Objects.requireNonNull(values.get(name), name);
+  }
+
+  private static void define(
+      String name,
+      Type type,
+      @Nullable Object defaultValue,
+      ConfigDef.@Nullable Validator validator) {
+    DEFINITION.define(name, type, defaultValue, validator, Importance.MEDIUM, "");
+  }
+
+  private static void requireTrue(String name, Object value) {
+    if (!value.equals(true)) {
+      throw new ConfigException(name, value, "Writes are always idempotent");
+    }
+  }
+}

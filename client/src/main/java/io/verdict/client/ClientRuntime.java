@@ -1,0 +1,95 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Network;
+import io.verdict.protocol.netty.NettyNetwork;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
+
+/** A client's event loop, which it either owns or borrows, and the waits of its blocking calls. */
+final class ClientRuntime {
+  /** How long after a call's deadline the event loop is presumed to be blocked. */
+  static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MAX_LOOP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final EventLoop loop;
+  private final @Nullable Network ownedNetwork;
+  private volatile @Nullable Thread loopThread;
+
+  private ClientRuntime(EventLoop loop, @Nullable Network ownedNetwork) {
+    this.loop = loop;
+    this.ownedNetwork = ownedNetwork;
+    loop.execute(() -> loopThread = Thread.currentThread());
+  }
+
+  static ClientRuntime borrowLoop(EventLoop loop) {
+    return new ClientRuntime(loop, null);
+  }
+
+  static ClientRuntime startLoop(ClientConfig config) {
+    Network network = NettyNetwork.createClient(config.getString("client.id"), 1);
+    return new ClientRuntime(network.getLoops().get(0), network);
+  }
+
+  /** Returns threads for work that must not depend on the event loop. */
+  static Executor getBackgroundExecutor() {
+    return Background.EXECUTOR;
+  }
+
+  boolean ownsLoop() {
+    return ownedNetwork != null;
+  }
+
+  boolean isOnLoop() {
+    return Thread.currentThread().equals(loopThread);
+  }
+
+  /** Throws on the event loop, where a blocking call would wait for itself. */
+  void checkMayBlock() {
+    if (isOnLoop()) {
+      throw new IllegalStateException(
+          "A blocking call was made on the client's event loop; use its asynchronous form");
+    }
+  }
+
+  /** Waits for a future that the event loop completes within {@code timeoutNanos}. */
+  <T> T awaitResult(CompletableFuture<T> future, long timeoutNanos) {
+    try {
+      return future.get(timeoutNanos + MAX_LOOP_DELAY_NANOS, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException exception) {
+      throw new InterruptException(exception);
+    } catch (TimeoutException exception) {
+      throw new VerdictException(ErrorCode.TIMED_OUT, "The client's event loop is blocked");
+    } catch (ExecutionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(exception.getCause());
+    }
+  }
+
+  /** Stops the event loop if it is owned. */
+  CompletableFuture<Void> stopLoop() {
+    return ownedNetwork == null
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.runAsync(ownedNetwork::close, getBackgroundExecutor());
+  }
+
+  /** Never initialized by a client on a borrowed loop, which starts no thread. */
+  private static final class Background {
+    static final Executor EXECUTOR =
+        Executors.newCachedThreadPool(
+            task -> {
+              Thread thread = new Thread(task, "verdict-client-background");
+              thread.setDaemon(true);
+              return thread;
+            });
+  }
+}

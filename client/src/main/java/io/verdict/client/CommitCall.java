@@ -1,0 +1,87 @@
+package io.verdict.client;
+
+import io.verdict.protocol.transaction.AbortReason;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One commit call. Any thread can end it without the event loop's help, which is what bounds its
+ * duration.
+ */
+abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall {
+  final TransactionRegistry registry;
+  final long deadlineNanos;
+
+  /** The application may complete or cancel this, so nothing here depends on its state. */
+  final CompletableFuture<Outcome> future = new CompletableFuture<>();
+
+  private final AtomicReference<@Nullable Outcome> outcome = new AtomicReference<>();
+
+  CommitCall(TransactionRegistry registry, long deadlineNanos) {
+    this.registry = registry;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Aborts what can still be aborted locally, and returns what is then known. */
+  abstract Outcome giveUp(Unknown.Reason reason, String detail);
+
+  /**
+   * Called on the event loop when the call's transaction has its outcome.
+   *
+   * @param failure why another attempt would fail in the same way, or null if it might succeed
+   */
+  abstract void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure);
+
+  /** Called once, before the application learns the outcome. */
+  void releaseResources() {}
+
+  final boolean isDone() {
+    return outcome.get() != null;
+  }
+
+  /** Ends the call now, unless it has ended. Returns its outcome. */
+  final Outcome expireCall(Unknown.Reason reason, String detail) {
+    Outcome earlier = outcome.get();
+    return earlier != null ? earlier : completeCall(giveUp(reason, detail));
+  }
+
+  final Outcome expireAtDeadline() {
+    return expireCall(Unknown.Reason.TIMED_OUT, "commit.timeout.ms elapsed");
+  }
+
+  /** Runs the application's callbacks, so no lock may be held. Returns the first outcome. */
+  final Outcome completeCall(Outcome proposed) {
+    Outcome earlier = outcome.compareAndExchange(null, proposed);
+    if (earlier != null) {
+      return earlier;
+    }
+    registry.removeCall(this);
+    releaseResources();
+    future.complete(proposed);
+    return proposed;
+  }
+
+  final Outcome awaitOutcome(long nowNanos) {
+    try {
+      return future.get(deadlineNanos - nowNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      return expireCall(Unknown.Reason.INTERRUPTED, "The calling thread was interrupted");
+    } catch (TimeoutException | ExecutionException exception) {
+      return expireAtDeadline();
+    }
+  }
+
+  static AbortReason toAbortReason(Unknown.Reason reason) {
+    return switch (reason) {
+      case TIMED_OUT -> AbortReason.TIMED_OUT;
+      case FENCED -> AbortReason.FENCED;
+      case CLOSED, INTERRUPTED -> AbortReason.CLIENT_CLOSED;
+      case NO_QUORUM, OVERLOADED, REJECTED -> AbortReason.WRITE_FAILED;
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package io.verdict.client;
+
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.List;
+
+/** Converts the state log's decisions to outcomes. */
+final class Decisions {
+  private Decisions() {}
+
+  static FinalOutcome toOutcome(TransactionHandle handle, Decision decision) {
+    AbortReason reason = decision.abortReason();
+    if (reason == null) {
+      return new Committed(handle, false, 0, List.of());
+    }
+    TransactionId winner = decision.keyWinner();
+    return new Aborted(
+        handle,
+        reason,
+        winner == null ? null : new TransactionHandle(handle.clusterId(), winner),
+        describeReason(reason));
+  }
+
+  static String describeReason(AbortReason reason) {
+    return switch (reason) {
+      case REQUESTED -> "The application aborted the transaction";
+      case RESOLVED -> "The handle was resolved before a commit request arrived";
+      case TIMED_OUT -> "The transaction's timeout elapsed";
+      case PRODUCER_LOST -> "A partition leader lost contact with the producer";
+      case FENCED -> "The producer's epoch was closed";
+      case WRITE_FAILED -> "A write failed";
+      case DUPLICATE_KEY -> "Another transaction committed the idempotency key";
+      case KEY_CLOSED -> "The idempotency key is closed";
+      case CLIENT_CLOSED -> "The producer was closed or interrupted";
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Obtains the producer's epoch, keeps it alive, and replaces it. Confined to the event loop. */
+final class EpochKeeper {
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int NONE = -1;
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final TransactionRegistry registry;
+  private final int shardCount;
+  private final @Nullable String transactionalId;
+  private final Consumer<ErrorCode> onOpenResult;
+
+  /** At most one request, with the shard that it is for. */
+  private final RequestTable<Long, Integer> openRequests;
+
+  private long producerId = NONE;
+  private int epoch = NONE;
+  private boolean fenced;
+  private long lastRefreshNanos;
+
+  /** {@code onOpenResult} receives NONE after each new epoch, or the error that ended an open. */
+  EpochKeeper(
+      EventLoop loop,
+      ClusterView view,
+      ClientConfig config,
+      TransactionRegistry registry,
+      int shardCount,
+      Consumer<ErrorCode> onOpenResult) {
+    this.loop = loop;
+    this.view = view;
+    this.registry = registry;
+    this.shardCount = shardCount;
+    this.onOpenResult = onOpenResult;
+    transactionalId = config.getTransactionalId();
+    openRequests = new RequestTable<>(loop, view, config);
+  }
+
+  void openEpoch() {
+    long requestId = loop.getRandom().nextLong();
+    int shard = selectHomeShard();
+    CoordinatorMessage.OpenProducer message =
+        new CoordinatorMessage.OpenProducer(requestId, shard, transactionalId, producerId, epoch);
+    openRequests.addRequest(
+        requestId, new RequestTable.Request<>(GroupIds.getShardGroupId(shard), message, shard));
+  }
+
+  /**
+   * Reacts to the fencing of {@code id}. The request names the fenced epoch, so it succeeds if that
+   * epoch was closed as idle, and never fences a producer that has replaced this one.
+   */
+  void reopenEpoch(TransactionId id) {
+    if (isCurrentEpoch(id) && !isOpening()) {
+      openEpoch();
+    }
+  }
+
+  boolean isOpening() {
+    return !openRequests.getRequests().isEmpty();
+  }
+
+  boolean isCurrentEpoch(TransactionId id) {
+    return id.producerId() == producerId && id.epoch() == epoch && !fenced;
+  }
+
+  void receiveResponse(CoordinatorMessage.OpenProducerResponse response) {
+    RequestTable.Request<Integer> request = openRequests.getRequest(response.requestId());
+    if (request == null) {
+      return;
+    }
+    if (RequestTable.isRetriable(response.error())) {
+      openRequests.resendAfterBackoff(request);
+      return;
+    }
+    openRequests.clearRequests();
+    if (response.error() == ErrorCode.NONE) {
+      for (int shard = 0; shard < shardCount; shard++) {
+        registry.advanceLogTime(shard, response.logTimesMillis()[shard]);
+      }
+      producerId = response.producerId();
+      epoch = response.epoch();
+      lastRefreshNanos = loop.getMonotonicNanos();
+      registry.setEpoch(producerId, epoch);
+    } else if (response.error() == ErrorCode.PRODUCER_FENCED) {
+      fenced = true;
+      registry.markFenced();
+    }
+    onOpenResult.accept(response.error());
+  }
+
+  void resendToGroup(int groupId) {
+    openRequests.resendToGroup(groupId);
+  }
+
+  void advanceTime(long nowNanos) {
+    if (producerId != NONE && !fenced && nowNanos - lastRefreshNanos >= REFRESH_INTERVAL_NANOS) {
+      lastRefreshNanos = nowNanos;
+      for (int shard = 0; shard < shardCount; shard++) {
+        view.sendToLeader(
+            GroupIds.getShardGroupId(shard),
+            new CoordinatorMessage.RefreshProducer(shard, producerId, epoch));
+      }
+    }
+  }
+
+  void closeEpoch() {
+    openRequests.clearRequests();
+    if (producerId != NONE && !fenced) {
+      view.sendToLeader(
+          GroupIds.getShardGroupId(Shards.getHomeShard(producerId, shardCount)),
+          new CoordinatorMessage.CloseProducer(producerId, epoch));
+    }
+  }
+
+  private int selectHomeShard() {
+    if (producerId != NONE) {
+      return Shards.getHomeShard(producerId, shardCount);
+    }
+    return transactionalId == null
+        ? loop.getRandom().nextInt(shardCount)
+        : Shards.getHomeShard(transactionalId, shardCount);
+  }
+}

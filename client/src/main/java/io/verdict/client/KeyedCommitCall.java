@@ -1,0 +1,103 @@
+package io.verdict.client;
+
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.KeyHandle;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that answers for an idempotency key. An aborted attempt says nothing about attempts of
+ * other producers, so the result is {@link Aborted} only if the state log says that the key is
+ * closed.
+ */
+final class KeyedCommitCall extends CommitCall {
+  final KeyHandle handle;
+
+  private final long transactionTimeoutNanos;
+
+  // Written by the caller before the first hand-off, and then by the event loop only.
+  private List<SerializedRecord> records = List.of();
+  private long memoryBytes;
+  private long attemptStartNanos;
+  private volatile int attemptCount;
+  private volatile @Nullable Transaction attempt;
+  private volatile String lastFailure = "";
+
+  KeyedCommitCall(
+      TransactionRegistry registry,
+      KeyHandle handle,
+      long startNanos,
+      long commitTimeoutNanos,
+      long transactionTimeoutNanos) {
+    super(registry, startNanos + commitTimeoutNanos);
+    this.handle = handle;
+    this.transactionTimeoutNanos = transactionTimeoutNanos;
+  }
+
+  /** Keeps {@code serialized} for every attempt, or throws {@link RefusedException}. */
+  void setRecords(List<SerializedRecord> serialized) {
+    long bytes = 0;
+    for (SerializedRecord record : serialized) {
+      bytes += record.getMemoryBytes();
+    }
+    registry.requireMemory(bytes);
+    memoryBytes = bytes;
+    records = serialized;
+  }
+
+  List<SerializedRecord> getRecords() {
+    return records;
+  }
+
+  /** Begins an attempt, or throws {@link RefusedException}. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Attempts never overlap.
+  Transaction beginAttempt(long nowNanos) {
+    attemptStartNanos = nowNanos;
+    Transaction next =
+        attemptCount == 0 ? registry.beginFirstAttempt(this) : registry.beginNextAttempt(this);
+    next.setCommitCall(this);
+    attempt = next;
+    attemptCount++;
+    return next;
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
+  }
+
+  long getAttemptDeadlineNanos() {
+    return Math.min(attemptStartNanos + transactionTimeoutNanos, deadlineNanos);
+  }
+
+  @Override
+  Outcome giveUp(Unknown.Reason reason, String detail) {
+    Transaction current = attempt;
+    if (current != null) {
+      current.abortLocally(toAbortReason(reason), detail);
+    }
+    return new Unknown(handle, reason, attemptCount, detail + lastFailure);
+  }
+
+  @Override
+  void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure) {
+    if (decided instanceof Committed committed) {
+      completeCall(new Committed(committed.handle(), false, attemptCount, committed.positions()));
+      return;
+    }
+    Aborted aborted = (Aborted) decided;
+    if (aborted.keyWinner() != null) {
+      completeCall(new Committed(aborted.keyWinner(), true, attemptCount, List.of()));
+    } else if (aborted.reason() == AbortReason.KEY_CLOSED) {
+      completeCall(new Aborted(handle, AbortReason.KEY_CLOSED, null, aborted.detail()));
+    } else if (failure != null) {
+      completeCall(new Unknown(handle, failure, attemptCount, aborted.detail()));
+    } else {
+      lastFailure = "; an attempt was aborted: " + aborted.detail();
+    }
+  }
+
+  @Override
+  void releaseResources() {
+    registry.releaseMemory(memoryBytes);
+  }
+}

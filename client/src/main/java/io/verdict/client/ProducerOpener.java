@@ -1,0 +1,88 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Discovers the cluster and starts a {@link ProducerSession}. Confined to the event loop. */
+final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
+  private final EventLoop loop;
+  private final ClientConfig config;
+  private final BatchEncoder encoder;
+  private final CompletableFuture<ProducerSession> opened;
+  private final ClusterClient cluster;
+  private @Nullable ProducerSession session;
+
+  private ProducerOpener(
+      EventLoop loop,
+      ClientConfig config,
+      BatchEncoder encoder,
+      CompletableFuture<ProducerSession> opened) {
+    this.loop = loop;
+    this.config = config;
+    this.encoder = encoder;
+    this.opened = opened;
+    cluster =
+        new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.CLIENT);
+    cluster.addListener(this);
+  }
+
+  /** May be called from any thread. A failed open leaves nothing running on {@code loop}. */
+  static CompletableFuture<ProducerSession> openSession(
+      EventLoop loop, ClientConfig config, BatchEncoder encoder) {
+    CompletableFuture<ProducerSession> opened = new CompletableFuture<>();
+    loop.execute(() -> new ProducerOpener(loop, config, encoder, opened).startTimeout());
+    return opened;
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (session != null) {
+      session.receiveMessage(message);
+    }
+  }
+
+  @Override
+  public void onMetadataChange(int[] changedGroupIds) {
+    ClusterDescription description = cluster.getDescription();
+    if (session == null && description != null) {
+      session = new ProducerSession(loop, cluster, description, config, encoder, opened);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The action only releases resources.
+  private void startTimeout() {
+    EventLoop.Timer timer = loop.schedule(config.getNanos("max.block.ms"), this::failOpen);
+    opened.whenComplete(
+        (unused, failure) -> {
+          timer.cancel();
+          if (failure != null && session != null) {
+            session.stopSession();
+          } else if (failure != null) {
+            cluster.close();
+          }
+        });
+  }
+
+  private void failOpen() {
+    String error = cluster.getLastConnectionError();
+    String suffix =
+        " within max.block.ms=%d%s"
+            .formatted(config.getLong("max.block.ms"), error == null ? "" : "; last error: " + error);
+    opened.completeExceptionally(
+        session == null
+            ? new VerdictException(
+                ErrorCode.TIMED_OUT,
+                "No server of bootstrap.servers=%s answered%s"
+                    .formatted(config.getBootstrapAddresses(), suffix))
+            : new VerdictException(
+                ErrorCode.NO_QUORUM, "The controllers showed no quorum" + suffix));
+  }
+}

@@ -1,0 +1,171 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.AbortReason;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A producer's life cycle and event dispatch. Confined to the event loop. */
+final class ProducerSession implements ClusterView.Listener {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** How long a close waits for the shards to record aborts, which only releases readers sooner. */
+  static final long ABORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final TransactionRegistry registry;
+  final TransactionDriver driver;
+  final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  private final EventLoop loop;
+  private final ClusterClient cluster;
+  private final int shardCount;
+  private final EpochKeeper epochKeeper;
+  private final EventLoop.Timer timer;
+  private final CompletableFuture<ProducerSession> opened;
+  private boolean hasEpoch;
+  private boolean stopped;
+  private long callsDeadlineNanos = NEVER;
+  private long abortsDeadlineNanos = NEVER;
+
+  /** Requests an epoch, and completes {@code opened} when transactions can begin. */
+  ProducerSession(
+      EventLoop loop,
+      ClusterClient cluster,
+      ClusterDescription description,
+      ClientConfig config,
+      BatchEncoder encoder,
+      CompletableFuture<ProducerSession> opened) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.opened = opened;
+    shardCount = description.shardCount();
+    registry = new TransactionRegistry(loop, config, description.clusterId(), shardCount);
+    epochKeeper =
+        new EpochKeeper(loop, cluster, config, registry, shardCount, this::receiveOpenResult);
+    driver = new TransactionDriver(loop, cluster, config, encoder, registry, epochKeeper);
+    timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
+    cluster.addListener(this);
+    epochKeeper.openEpoch();
+  }
+
+  void receiveMessage(Message message) {
+    if (message instanceof BrokerMessage.WriteResponse response) {
+      driver.receiveWriteResponse(response);
+    } else if (message instanceof CoordinatorMessage.TransactionStatus status) {
+      driver.receiveStatus(status);
+      advanceClose();
+    } else if (message instanceof CoordinatorMessage.OpenProducerResponse response) {
+      epochKeeper.receiveResponse(response);
+    } else if (message instanceof CoordinatorMessage.LogTime logTime) {
+      registry.advanceLogTime(logTime.shard(), logTime.logTimeMillis());
+    }
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    driver.resendToGroup(groupId);
+    if (!GroupIds.isPartition(groupId)) {
+      epochKeeper.resendToGroup(groupId);
+      reportQuorums();
+      driver.retryCalls();
+    }
+  }
+
+  @Override
+  public void onMetadataChange(int[] changedGroupIds) {
+    driver.applyMetadataChange(changedGroupIds);
+    reportQuorums();
+  }
+
+  /** Requires that the registry is closed. Commit calls may go on for {@code timeoutNanos}. */
+  void startClose(long timeoutNanos) {
+    callsDeadlineNanos = loop.getMonotonicNanos() + timeoutNanos;
+    for (Transaction transaction : registry.getTransactions()) {
+      if (transaction.getCommitCall() == null) {
+        driver.abortTransaction(transaction, AbortReason.CLIENT_CLOSED, "The producer is closed");
+      }
+    }
+    advanceClose();
+  }
+
+  /** Releases the timers and connections. */
+  void stopSession() {
+    if (!stopped) {
+      stopped = true;
+      timer.cancel();
+      driver.close();
+      epochKeeper.closeEpoch();
+      cluster.close();
+      closed.complete(null);
+    }
+  }
+
+  private void advanceTime() {
+    long nowNanos = loop.getMonotonicNanos();
+    reportQuorums();
+    epochKeeper.advanceTime(nowNanos);
+    driver.advanceTime(nowNanos);
+    advanceClose();
+  }
+
+  private void reportQuorums() {
+    long nowNanos = loop.getMonotonicNanos();
+    boolean ready = hasEpoch && cluster.getMetadata().getVersion() > 0;
+    for (int shard = 0; shard < shardCount; shard++) {
+      boolean hasQuorum = cluster.hasQuorum(GroupIds.getShardGroupId(shard));
+      registry.reportQuorum(shard, hasQuorum, nowNanos);
+      ready &= hasQuorum;
+    }
+    if (ready) {
+      opened.complete(this);
+    }
+  }
+
+  private void receiveOpenResult(ErrorCode error) {
+    if (!hasEpoch && error != ErrorCode.NONE) {
+      opened.completeExceptionally(
+          new VerdictException(
+              error,
+              error == ErrorCode.PRODUCER_FENCED
+                  ? "Another producer opened the same transactional.id at the same time"
+                  : "The cluster refused to open the producer: " + error));
+      return;
+    }
+    hasEpoch = true;
+    for (Transaction transaction : registry.getTransactions()) {
+      if (!epochKeeper.isCurrentEpoch(transaction.id)) {
+        driver.abortTransaction(
+            transaction, AbortReason.FENCED, Decisions.describeReason(AbortReason.FENCED));
+      }
+    }
+    reportQuorums();
+    driver.retryCalls();
+  }
+
+  private void advanceClose() {
+    if (callsDeadlineNanos == NEVER) {
+      return;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos >= callsDeadlineNanos) {
+      registry.closeCalls();
+      driver.advanceTime(nowNanos);
+    }
+    if (!registry.hasCalls()) {
+      abortsDeadlineNanos = Math.min(abortsDeadlineNanos, nowNanos + ABORT_TIMEOUT_NANOS);
+      if (!registry.hasTransactions() || nowNanos >= abortsDeadlineNanos) {
+        stopSession();
+      }
+    }
+  }
+}

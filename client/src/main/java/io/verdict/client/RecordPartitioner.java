@@ -1,0 +1,100 @@
+package io.verdict.client;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.transaction.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Maps records to partitions as Kafka's producer does, and groups them into writes. */
+final class RecordPartitioner {
+  /** Keeps a retransmission, and the memory that a broker needs for it, moderate. */
+  private static final int TARGET_BATCH_BYTES = Limits.MAX_BATCH_BYTES / 4;
+
+  private final ClusterView view;
+  private final BatchEncoder encoder;
+  private final long placementSeed;
+
+  RecordPartitioner(ClusterView view, BatchEncoder encoder, RandomGenerator random) {
+    this.view = view;
+    this.encoder = encoder;
+    placementSeed = random.nextInt(Integer.MAX_VALUE);
+  }
+
+  /** Describes a topic or partition of {@code records} that the metadata lacks, if any. */
+  @Nullable String findMissingPartition(List<SerializedRecord> records) {
+    for (SerializedRecord record : records) {
+      TopicMetadata topic = view.getMetadata().getTopic(record.topic());
+      if (topic == null) {
+        return "Topic '" + record.topic() + "' does not exist";
+      }
+      if (record.partition() >= topic.groupIds().length) {
+        return "Topic '%s' has no partition %d; its partition count is %d"
+            .formatted(record.topic(), record.partition(), topic.groupIds().length);
+      }
+    }
+    return null;
+  }
+
+  /** Requires that no partition is missing. Each partition's records keep their order. */
+  List<Write> createWrites(Transaction transaction, List<SerializedRecord> records) {
+    // Sorting (group id, record index) pairs groups the records without a map.
+    long[] pairs = new long[records.size()];
+    for (int index = 0; index < pairs.length; index++) {
+      pairs[index] = (long) selectGroupId(transaction, records.get(index)) << Integer.SIZE | index;
+    }
+    Arrays.sort(pairs);
+
+    int firstRecordIndex = transaction.progress.addRecords(records.size());
+    List<Write> writes = new ArrayList<>(4);
+    int start = 0;
+    while (start < pairs.length) {
+      int groupId = (int) (pairs[start] >>> Integer.SIZE);
+      int end = start;
+      int batchBytes = 0;
+      while (end < pairs.length
+          && pairs[end] >>> Integer.SIZE == groupId
+          && batchBytes < TARGET_BATCH_BYTES) {
+        batchBytes += records.get((int) pairs[end++]).body().length;
+        batchBytes += BatchEncoder.MAX_RECORD_PREFIX_BYTES;
+      }
+      int[] indexes = new int[end - start];
+      for (int index = 0; index < indexes.length; index++) {
+        indexes[index] = (int) pairs[start + index];
+      }
+      byte[] batch = encoder.encodeBatch(records, indexes);
+      String topic = records.get(indexes[0]).topic();
+      for (int index = 0; index < indexes.length; index++) {
+        indexes[index] += firstRecordIndex;
+      }
+      PartitionMetadata partition = Objects.requireNonNull(view.getMetadata().getPartition(groupId));
+      writes.add(new Write(transaction, groupId, topic, partition.partitionIndex(), indexes, batch));
+      start = end;
+    }
+    return writes;
+  }
+
+  private int selectGroupId(Transaction transaction, SerializedRecord record) {
+    int[] groupIds = Objects.requireNonNull(view.getMetadata().getTopic(record.topic())).groupIds();
+    if (record.partition() != SerializedRecord.NONE) {
+      return groupIds[record.partition()];
+    }
+    if (record.keyHash() != SerializedRecord.NONE) {
+      return groupIds[record.keyHash() % groupIds.length];
+    }
+    // A transaction's records without a key share one partition, preferably one with a quorum.
+    long first = placementSeed + transaction.id.shard() + transaction.id.sequence();
+    for (long index = first; index < first + groupIds.length; index++) {
+      int groupId = groupIds[Math.floorMod(index, groupIds.length)];
+      if (view.hasQuorum(groupId)) {
+        return groupId;
+      }
+    }
+    return groupIds[0];
+  }
+}

@@ -1,0 +1,27 @@
+package io.verdict.client;
+
+/**
+ * A transaction was not begun, so it has no handle and wrote nothing. This says nothing about other
+ * attempts with the same idempotency key. The exception has no stack trace, because refusals are
+ * frequent under overload.
+ */
+public final class RefusedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final Unknown.Reason reason;
+
+  RefusedException(Unknown.Reason reason, String message) {
+    super(message, null, true, false);
+    this.reason = reason;
+  }
+
+  /** Returns {@code NO_QUORUM}, {@code OVERLOADED}, {@code FENCED} or {@code CLOSED}. */
+  public Unknown.Reason getReason() {
+    return reason;
+  }
+
+  /** Returns whether this producer may accept a transaction later. */
+  public boolean isRetriable() {
+    return reason == Unknown.Reason.NO_QUORUM || reason == Unknown.Reason.OVERLOADED;
+  }
+}

@@ -1,0 +1,122 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resends idempotent requests until their owner removes them. Confined to the event loop.
+ *
+ * @param <K> what a response has in common with its request
+ * @param <V> the owner's state for a request
+ */
+final class RequestTable<K, V> {
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final ResendTimer resendTimer;
+  private final Map<K, Request<V>> requests = new LinkedHashMap<>();
+
+  RequestTable(EventLoop loop, ClusterView view, ClientConfig config) {
+    this.loop = loop;
+    this.view = view;
+    resendTimer = new ResendTimer(loop, config, this::resendDueRequests);
+  }
+
+  /** A pending request. */
+  static final class Request<V> extends ResendTimer.Schedule {
+    final int groupId;
+    final int nodeId;
+    final Message message;
+    final V state;
+
+    /** Creates a request for the leader of {@code groupId}. */
+    Request(int groupId, Message message, V state) {
+      this(groupId, NodeIdentity.NO_NODE, message, state);
+    }
+
+    Request(int groupId, int nodeId, Message message, V state) {
+      this.groupId = groupId;
+      this.nodeId = nodeId;
+      this.message = message;
+      this.state = state;
+    }
+
+    String describeTarget() {
+      return nodeId == NodeIdentity.NO_NODE
+          ? "the leader of state log shard " + GroupIds.getShard(groupId)
+          : "node " + nodeId;
+    }
+  }
+
+  static boolean isRetriable(ErrorCode error) {
+    return switch (error) {
+      case NOT_LEADER, NO_QUORUM, OVERLOADED, DISK_FULL, TIMED_OUT -> true;
+      default -> false;
+    };
+  }
+
+  /** Sends {@code request}, which replaces any earlier one with {@code key}. */
+  void addRequest(K key, Request<V> request) {
+    requests.put(key, request);
+    sendRequest(request, loop.getMonotonicNanos());
+  }
+
+  @Nullable Request<V> getRequest(K key) {
+    return requests.get(key);
+  }
+
+  Collection<Request<V>> getRequests() {
+    return requests.values();
+  }
+
+  @Nullable Request<V> removeRequest(K key) {
+    return requests.remove(key);
+  }
+
+  void resendAfterBackoff(Request<V> request) {
+    resendTimer.recordFailure(request);
+  }
+
+  void resendToGroup(int groupId) {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Request<V> request : requests.values()) {
+      if (request.groupId == groupId) {
+        sendRequest(request, nowNanos);
+      }
+    }
+  }
+
+  void clearRequests() {
+    requests.clear();
+    resendTimer.cancelTimer();
+  }
+
+  private void resendDueRequests() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Request<V> request : requests.values()) {
+      if (resendTimer.isDue(request, nowNanos)) {
+        sendRequest(request, nowNanos);
+      }
+    }
+  }
+
+  private void sendRequest(Request<V> request, long nowNanos) {
+    int nodeId =
+        request.nodeId == NodeIdentity.NO_NODE ? view.getLeaderId(request.groupId) : request.nodeId;
+    Connection connection = view.getConnection(nodeId, request.groupId);
+    if (connection == null || !connection.isWritable()) {
+      resendTimer.recordFailure(request);
+    } else {
+      connection.send(request.message);
+      resendTimer.recordSend(request, nowNanos);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.verdict.client;
+
+import io.verdict.protocol.net.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when messages are sent again, and wakes their sender with one timer for all of them. */
+final class ResendTimer {
+  /** A lost connection or a new leader causes a resend at once; this covers dropped requests. */
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 1;
+  private static final int MAX_BACKOFF_DOUBLINGS = 10;
+
+  /** Bounds how often the sender scans its pending messages. */
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final Runnable resendDueMessages;
+  private final long backoffNanos;
+  private final long maxBackoffNanos;
+  private EventLoop.@Nullable Timer timer;
+  private long timerNanos = Long.MAX_VALUE;
+
+  /** {@code resendDueMessages} must call {@link #isDue} for every pending schedule. */
+  ResendTimer(EventLoop loop, ClientConfig config, Runnable resendDueMessages) {
+    this.loop = loop;
+    this.resendDueMessages = resendDueMessages;
+    backoffNanos = config.getNanos("retry.backoff.ms");
+    maxBackoffNanos = config.getNanos("retry.backoff.max.ms");
+  }
+
+  /** The resend state of one request, or of one partition's writes. */
+  static class Schedule {
+    private long dueNanos;
+    private int failureCount;
+    private int timeoutCount;
+    private boolean backingOff;
+
+    final boolean isBackingOff() {
+      return backingOff;
+    }
+  }
+
+  void recordSend(Schedule schedule, long nowNanos) {
+    schedule.backingOff = false;
+    int doublings = Math.min(schedule.timeoutCount, MAX_TIMEOUT_DOUBLINGS);
+    setDueTime(schedule, nowNanos + (RESPONSE_TIMEOUT_NANOS << doublings));
+  }
+
+  /** Starts a backoff after a retriable error, unless one is running. */
+  void recordFailure(Schedule schedule) {
+    if (!schedule.backingOff) {
+      schedule.backingOff = true;
+      int doublings = Math.min(schedule.failureCount++, MAX_BACKOFF_DOUBLINGS);
+      long delayNanos = Math.min(backoffNanos << doublings, maxBackoffNanos);
+      setDueTime(schedule, loop.getMonotonicNanos() + delayNanos);
+    }
+  }
+
+  /** Restarts the response timeout, because the receiver is working through the messages. */
+  void recordProgress(Schedule schedule) {
+    schedule.failureCount = 0;
+    schedule.timeoutCount = 0;
+    if (!schedule.backingOff) {
+      recordSend(schedule, loop.getMonotonicNanos());
+    }
+  }
+
+  /** Returns whether to resend now; if not, the timer fires again when that is due. */
+  boolean isDue(Schedule schedule, long nowNanos) {
+    if (schedule.dueNanos > nowNanos) {
+      setDueTime(schedule, schedule.dueNanos);
+      return false;
+    }
+    if (!schedule.backingOff) {
+      schedule.timeoutCount++;
+    }
+    schedule.backingOff = false;
+    return true;
+  }
+
+  void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    timerNanos = Long.MAX_VALUE;
+  }
+
+  private void setDueTime(Schedule schedule, long dueNanos) {
+    schedule.dueNanos = dueNanos;
+    if (dueNanos < timerNanos) {
+      cancelTimer();
+      timerNanos = dueNanos;
+      timer = loop.schedule(Math.max(dueNanos - loop.getMonotonicNanos(), MIN_DELAY_NANOS), this::fireTimer);
+    }
+  }
+
+  private void fireTimer() {
+    timer = null;
+    timerNanos = Long.MAX_VALUE;
+    resendDueMessages.run();
+  }
+}

@@ -1,0 +1,148 @@
+package io.verdict.client;
+
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction begun by a {@link VerdictProducer}. Pass it to that producer's methods, from any
+ * thread.
+ */
+public final class Transaction {
+  final TransactionRegistry registry;
+  final TransactionId id;
+  final @Nullable String idempotencyKey;
+  final long deadlineNanos;
+
+  /** Confined to the event loop. */
+  final TransactionProgress progress = new TransactionProgress();
+
+  /** Orders the producer's calls for this transaction, and guards the fields below. */
+  final Object lock = new Object();
+
+  private final TransactionHandle handle;
+  private List<SerializedRecord> buffer = List.of();
+  private long bufferedBytes;
+  private long reservedBytes;
+  private @Nullable CommitCall commitCall;
+  private boolean commitSent;
+  private volatile @Nullable FinalOutcome outcome;
+
+  Transaction(
+      TransactionRegistry registry,
+      TransactionHandle handle,
+      @Nullable String idempotencyKey,
+      long deadlineNanos) {
+    this.registry = registry;
+    this.id = handle.transactionId();
+    this.handle = handle;
+    this.idempotencyKey = idempotencyKey;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  /**
+   * Returns the handle, which exists from the beginning. Store its string form before committing,
+   * and any process can learn the outcome later with {@link VerdictAdmin#resolveOutcome}.
+   */
+  public TransactionHandle getHandle() {
+    return handle;
+  }
+
+  @Override
+  public String toString() {
+    return handle.toString();
+  }
+
+  @Nullable FinalOutcome getOutcome() {
+    return outcome;
+  }
+
+  /**
+   * Aborts unless the commit request may have left, which is safe because only this client can
+   * commit. Excludes {@link #markCommitSent}.
+   */
+  void abortLocally(AbortReason reason, String detail) {
+    synchronized (lock) {
+      if (!commitSent) {
+        setOutcome(new Aborted(handle, reason, null, detail));
+      }
+    }
+  }
+
+  /** Returns whether the commit request may be sent; from then on only the state log decides. */
+  boolean markCommitSent() {
+    synchronized (lock) {
+      commitSent |= outcome == null;
+      return commitSent;
+    }
+  }
+
+  /** Sets the outcome unless there is one. */
+  void setOutcome(FinalOutcome decided) {
+    synchronized (lock) {
+      if (outcome == null) {
+        outcome = decided;
+        buffer = List.of();
+        releaseMemory(reservedBytes);
+      }
+    }
+  }
+
+  @Nullable CommitCall getCommitCall() {
+    synchronized (lock) {
+      return commitCall;
+    }
+  }
+
+  void setCommitCall(CommitCall call) {
+    synchronized (lock) {
+      commitCall = call;
+    }
+  }
+
+  /** Returns false if {@code buffer.memory} is exhausted. An aborted transaction drops records. */
+  boolean bufferRecord(SerializedRecord record) {
+    synchronized (lock) {
+      if (outcome != null) {
+        return true;
+      }
+      if (!registry.reserveMemory(record.getMemoryBytes())) {
+        return false;
+      }
+      if (buffer.isEmpty()) {
+        buffer = new ArrayList<>();
+      }
+      buffer.add(record);
+      bufferedBytes += record.getMemoryBytes();
+      reservedBytes += record.getMemoryBytes();
+      return true;
+    }
+  }
+
+  long getBufferedBytes() {
+    synchronized (lock) {
+      return bufferedBytes;
+    }
+  }
+
+  List<SerializedRecord> takeBufferedRecords() {
+    synchronized (lock) {
+      List<SerializedRecord> records = buffer;
+      buffer = List.of();
+      bufferedBytes = 0;
+      return records;
+    }
+  }
+
+  /** Returns up to {@code bytes} of what {@link #bufferRecord} reserved. */
+  void releaseMemory(long bytes) {
+    synchronized (lock) {
+      long releasedBytes = Math.min(bytes, reservedBytes);
+      reservedBytes -= releasedBytes;
+      registry.releaseMemory(releasedBytes);
+    }
+  }
+}

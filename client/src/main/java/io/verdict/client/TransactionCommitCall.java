@@ -1,0 +1,25 @@
+package io.verdict.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A call that answers for one transaction. */
+final class TransactionCommitCall extends CommitCall {
+  private final Transaction transaction;
+
+  TransactionCommitCall(Transaction transaction, long deadlineNanos) {
+    super(transaction.registry, deadlineNanos);
+    this.transaction = transaction;
+  }
+
+  @Override
+  Outcome giveUp(Unknown.Reason reason, String detail) {
+    transaction.abortLocally(toAbortReason(reason), detail);
+    FinalOutcome decided = transaction.getOutcome();
+    return decided != null ? decided : new Unknown(transaction.getHandle(), reason, 1, detail);
+  }
+
+  @Override
+  void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure) {
+    completeCall(decided);
+  }
+}

@@ -1,0 +1,452 @@
+package io.verdict.client;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes transactions from their first flush to their decision. Confined to the event loop. The
+ * application's callbacks run inside these methods, but reach the driver only through new tasks.
+ */
+final class TransactionDriver implements WriteSender.Listener {
+  /** How long a flush waits for the metadata of a topic that may have just been created. */
+  private static final long METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** With the tick interval, this keeps pings less than 500 ms apart. */
+  private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
+  private static final int MAX_REMEMBERED_MISSING_PARTITIONS = 1_000;
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final TransactionRegistry registry;
+  private final EpochKeeper epochKeeper;
+  private final RecordPartitioner partitioner;
+  private final WriteSender writeSender;
+  private final RequestTable<TransactionId, Transaction> decisionRequests;
+
+  /** Flushes in call order, behind one that waits for metadata. */
+  private final ArrayDeque<Flush> waitingFlushes = new ArrayDeque<>();
+
+  /** What was waited for in vain; it delays no other transaction a second time. */
+  private final Set<String> missingPartitions = new HashSet<>();
+
+  private final ArrayDeque<KeyedCommitCall> callsAwaitingRetry = new ArrayDeque<>();
+  private long lastPingNanos;
+
+  /**
+   * Records that the application has handed over.
+   *
+   * @param commit whether these are the transaction's last records
+   * @param future completed when they are acknowledged
+   */
+  record Flush(
+      Transaction transaction,
+      List<SerializedRecord> records,
+      boolean commit,
+      @Nullable CompletableFuture<Void> future,
+      long startNanos) {}
+
+  TransactionDriver(
+      EventLoop loop,
+      ClusterView view,
+      ClientConfig config,
+      BatchEncoder encoder,
+      TransactionRegistry registry,
+      EpochKeeper epochKeeper) {
+    this.loop = loop;
+    this.view = view;
+    this.registry = registry;
+    this.epochKeeper = epochKeeper;
+    partitioner = new RecordPartitioner(view, encoder, loop.getRandom());
+    writeSender = new WriteSender(loop, view, config, this);
+    decisionRequests = new RequestTable<>(loop, view, config);
+  }
+
+  void addFlush(Flush flush) {
+    waitingFlushes.addLast(flush);
+    processFlushes();
+  }
+
+  /** Aborts {@code transaction} unless its commit request may have left. */
+  void abortTransaction(Transaction transaction, AbortReason reason, String detail) {
+    failTransaction(transaction, reason, null, detail);
+  }
+
+  void receiveWriteResponse(BrokerMessage.WriteResponse response) {
+    writeSender.receiveResponse(response);
+  }
+
+  void receiveStatus(CoordinatorMessage.TransactionStatus status) {
+    RequestTable.Request<Transaction> request = decisionRequests.getRequest(status.transactionId());
+    if (request == null) {
+      return;
+    }
+    Transaction transaction = request.state;
+    Decision decision = status.decision();
+    if (decision != null) {
+      registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
+      applyDecision(transaction, decision);
+    } else if (status.error() == ErrorCode.NONE || RequestTable.isRetriable(status.error())) {
+      decisionRequests.resendAfterBackoff(request);
+    } else {
+      // The shard will never accept this request; an earlier copy of it may still have committed.
+      boolean wasAbort = transaction.progress.abortSent;
+      if (wasAbort) {
+        finishTransaction(transaction);
+      } else {
+        requestAbort(transaction, AbortReason.WRITE_FAILED);
+      }
+      CommitCall call = transaction.getCommitCall();
+      if (call != null) {
+        call.expireCall(
+            Unknown.Reason.REJECTED, "The state log rejected the request: " + status.error());
+      }
+    }
+  }
+
+  void resendToGroup(int groupId) {
+    if (GroupIds.isPartition(groupId)) {
+      writeSender.resendToGroup(groupId);
+      lastPingNanos = 0;
+    } else {
+      decisionRequests.resendToGroup(groupId);
+    }
+  }
+
+  void applyMetadataChange(int[] changedGroupIds) {
+    for (int groupId : changedGroupIds) {
+      writeSender.checkPartition(groupId);
+    }
+    processFlushes();
+  }
+
+  /** Does everything that depends on time, so that no transaction needs a timer of its own. */
+  void advanceTime(long nowNanos) {
+    for (CommitCall call : registry.getCallsDueBy(nowNanos)) {
+      call.expireAtDeadline();
+    }
+    List<Transaction> transactions = registry.getTransactions();
+    for (Transaction transaction : transactions) {
+      if (!transaction.progress.abortSent) {
+        checkDeadlines(transaction, nowNanos);
+      }
+    }
+    if (nowNanos - lastPingNanos >= PING_INTERVAL_NANOS) {
+      lastPingNanos = nowNanos;
+      pingBrokers(transactions, nowNanos);
+    }
+    processFlushes();
+    retryCalls();
+  }
+
+  void retryCalls() {
+    for (int count = callsAwaitingRetry.size(); count > 0; count--) {
+      retryCall(callsAwaitingRetry.removeFirst());
+    }
+  }
+
+  /** Stops all resending. Transactions that are still open must have been aborted. */
+  void close() {
+    processFlushes();
+    writeSender.close();
+    decisionRequests.clearRequests();
+  }
+
+  @Override
+  public void onWriteAcknowledged(Write write, long baseOffset) {
+    write.transaction.progress.setPositions(write, baseOffset);
+    write.transaction.progress.pendingWriteCount--;
+    advanceTransaction(write.transaction);
+  }
+
+  @Override
+  public void onWriteFailed(Write write, ErrorCode error) {
+    Transaction transaction = write.transaction;
+    String detail = "The write to " + write.describePartition() + " failed: " + error;
+    switch (error) {
+      case PRODUCER_FENCED -> {
+        abortTransaction(transaction, AbortReason.FENCED, detail);
+        epochKeeper.reopenEpoch(transaction.id);
+      }
+      case WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
+      case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
+      default -> failWrite(transaction, Unknown.Reason.REJECTED, detail);
+    }
+  }
+
+  private void processFlushes() {
+    while (!waitingFlushes.isEmpty()) {
+      Flush flush = waitingFlushes.getFirst();
+      Transaction transaction = flush.transaction();
+      long nowNanos = loop.getMonotonicNanos();
+      String missing =
+          transaction.getOutcome() == null ? partitioner.findMissingPartition(flush.records()) : null;
+      if (missing != null && shouldAwaitMetadata(flush, missing, nowNanos)) {
+        return;
+      }
+      waitingFlushes.removeFirst();
+      if (flush.future() != null) {
+        transaction.progress.flushFutures.add(flush.future());
+      }
+      if (missing != null) {
+        failWrite(transaction, Unknown.Reason.REJECTED, missing);
+      } else if (!epochKeeper.isCurrentEpoch(transaction.id)) {
+        abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
+      } else {
+        checkDeadlines(transaction, nowNanos);
+        if (transaction.getOutcome() == null) {
+          writeRecords(flush, nowNanos);
+        }
+      }
+    }
+  }
+
+  private boolean shouldAwaitMetadata(Flush flush, String missing, long nowNanos) {
+    if (nowNanos - flush.startNanos() < METADATA_TIMEOUT_NANOS) {
+      return waitingFlushes.size() == 1 || !missingPartitions.contains(missing);
+    }
+    if (missingPartitions.size() == MAX_REMEMBERED_MISSING_PARTITIONS) {
+      missingPartitions.clear();
+    }
+    missingPartitions.add(missing);
+    return false;
+  }
+
+  private void writeRecords(Flush flush, long nowNanos) {
+    Transaction transaction = flush.transaction();
+    TransactionProgress progress = transaction.progress;
+    for (SerializedRecord record : flush.records()) {
+      progress.pendingBytes += record.getMemoryBytes();
+      progress.totalBytes += record.body().length;
+    }
+    if (progress.totalBytes > Limits.MAX_TRANSACTION_BYTES) {
+      failWrite(
+          transaction,
+          Unknown.Reason.REJECTED,
+          "The transaction exceeds the limit of " + Limits.MAX_TRANSACTION_BYTES + " bytes");
+      return;
+    }
+    List<Write> writes = partitioner.createWrites(transaction, flush.records());
+    if (!addParticipants(transaction, writes)) {
+      return;
+    }
+    for (Write write : writes) {
+      progress.writes.add(write);
+      progress.pendingWriteCount++;
+      writeSender.addWrite(write, nowNanos);
+    }
+    progress.firstWriteNanos = Math.min(progress.firstWriteNanos, nowNanos);
+    progress.commitRequested = flush.commit();
+    advanceTransaction(transaction);
+  }
+
+  /** Returns false, having aborted the transaction, if {@code writes} cannot all succeed. */
+  private boolean addParticipants(Transaction transaction, List<Write> writes) {
+    int newCount = 0;
+    int previousGroupId = -1;
+    for (Write write : writes) {
+      if (!view.hasQuorum(write.groupId)) {
+        onWriteFailed(write, ErrorCode.NO_QUORUM);
+        return false;
+      }
+      if (write.groupId != previousGroupId
+          && !transaction.progress.participants.contains(write.groupId)) {
+        newCount++;
+      }
+      previousGroupId = write.groupId;
+    }
+    if (transaction.progress.participants.size() + newCount > Limits.MAX_PARTITIONS_PER_TRANSACTION) {
+      failWrite(
+          transaction,
+          Unknown.Reason.REJECTED,
+          "The transaction exceeds the limit of %d partitions"
+              .formatted(Limits.MAX_PARTITIONS_PER_TRANSACTION));
+      return false;
+    }
+    for (Write write : writes) {
+      transaction.progress.participants.add(write.groupId);
+    }
+    return true;
+  }
+
+  /** Once no write is pending, completes the flushes and sends the commit request if it is due. */
+  private void advanceTransaction(Transaction transaction) {
+    TransactionProgress progress = transaction.progress;
+    if (progress.pendingWriteCount > 0) {
+      return;
+    }
+    progress.writes.clear();
+    transaction.releaseMemory(progress.pendingBytes);
+    progress.pendingBytes = 0;
+    checkDeadlines(transaction, loop.getMonotonicNanos());
+    if (progress.commitRequested && transaction.markCommitSent()) {
+      requestDecision(
+          transaction,
+          new CoordinatorMessage.CommitTransaction(
+              transaction.id, progress.getParticipantGroupIds(), transaction.idempotencyKey));
+    }
+    completeFlushes(transaction);
+  }
+
+  /** Acts on timeouts, and on aborts and expired calls that other threads could not pass on. */
+  private void checkDeadlines(Transaction transaction, long nowNanos) {
+    CommitCall call = transaction.getCommitCall();
+    boolean callEnded = call != null && call.isDone();
+    if (nowNanos >= transaction.deadlineNanos || callEnded) {
+      transaction.abortLocally(AbortReason.TIMED_OUT, "The transaction's timeout elapsed");
+    }
+    if (transaction.getOutcome() instanceof Aborted aborted) {
+      propagateAbort(transaction, aborted, null);
+    } else if (callEnded && !transaction.progress.abortSent && !transaction.progress.finished) {
+      // Nobody waits for the commit any more, so ask only for a decision.
+      requestAbort(transaction, AbortReason.TIMED_OUT);
+    }
+  }
+
+  private void failWrite(Transaction transaction, Unknown.Reason failure, String detail) {
+    failTransaction(transaction, AbortReason.WRITE_FAILED, failure, detail);
+  }
+
+  private void failTransaction(
+      Transaction transaction,
+      AbortReason reason,
+      Unknown.@Nullable Reason failure,
+      String detail) {
+    transaction.abortLocally(reason, detail);
+    if (transaction.getOutcome() instanceof Aborted aborted) {
+      propagateAbort(transaction, aborted, failure);
+    }
+  }
+
+  /** Tells the shard and the application about a local abort. Idempotent. */
+  private void propagateAbort(
+      Transaction transaction, Aborted aborted, Unknown.@Nullable Reason failure) {
+    TransactionProgress progress = transaction.progress;
+    if (!progress.abortSent && !progress.finished) {
+      progress.writes.forEach(writeSender::abandonWrite);
+      progress.writes.clear();
+      requestAbort(transaction, aborted.reason());
+    }
+    completeFlushes(transaction);
+    CommitCall call = transaction.getCommitCall();
+    if (call != null) {
+      call.receiveOutcome(aborted, failure);
+    }
+  }
+
+  private void completeFlushes(Transaction transaction) {
+    List<CompletableFuture<Void>> futures = transaction.progress.flushFutures;
+    if (futures.isEmpty()) {
+      return;
+    }
+    for (CompletableFuture<Void> future : futures) {
+      if (transaction.getOutcome() instanceof Aborted aborted) {
+        future.completeExceptionally(new TransactionAbortedException(aborted));
+      } else {
+        future.complete(null);
+      }
+    }
+    futures.clear();
+  }
+
+  private void requestAbort(Transaction transaction, AbortReason reason) {
+    transaction.progress.abortSent = true;
+    requestDecision(
+        transaction,
+        new CoordinatorMessage.AbortTransaction(
+            transaction.id, transaction.progress.getParticipantGroupIds(), reason));
+  }
+
+  private void requestDecision(Transaction transaction, Message request) {
+    int groupId = GroupIds.getShardGroupId(transaction.id.shard());
+    decisionRequests.addRequest(
+        transaction.id, new RequestTable.Request<>(groupId, request, transaction));
+  }
+
+  private void applyDecision(Transaction transaction, Decision decision) {
+    FinalOutcome outcome =
+        decision.isCommitted()
+            ? new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions())
+            : Decisions.toOutcome(transaction.getHandle(), decision);
+    transaction.setOutcome(outcome);
+    finishTransaction(transaction);
+    if (decision.abortReason() == AbortReason.FENCED) {
+      epochKeeper.reopenEpoch(transaction.id);
+    }
+    CommitCall call = transaction.getCommitCall();
+    if (call == null) {
+      return;
+    }
+    call.receiveOutcome(outcome, null);
+    if (!call.isDone() && call instanceof KeyedCommitCall keyedCall) {
+      // Later attempts wait for the next tick, so that a lasting failure causes no busy loop.
+      if (keyedCall.getAttemptCount() == 1) {
+        retryCall(keyedCall);
+      } else {
+        callsAwaitingRetry.addLast(keyedCall);
+      }
+    }
+  }
+
+  private void finishTransaction(Transaction transaction) {
+    transaction.progress.finished = true;
+    decisionRequests.removeRequest(transaction.id);
+    registry.removeTransaction(transaction);
+  }
+
+  private void retryCall(KeyedCommitCall call) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (call.isDone() || nowNanos >= call.deadlineNanos) {
+      return;
+    }
+    if (epochKeeper.isOpening()) {
+      callsAwaitingRetry.addLast(call);
+      return;
+    }
+    try {
+      addFlush(new Flush(call.beginAttempt(nowNanos), call.getRecords(), true, null, nowNanos));
+    } catch (RefusedException refusal) {
+      if (refusal.isRetriable()) {
+        callsAwaitingRetry.addLast(call);
+      } else {
+        call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
+      }
+    }
+  }
+
+  /** A write counts as a ping, so only transactions that stay open need one. */
+  private void pingBrokers(List<Transaction> transactions, long nowNanos) {
+    Set<Connection> pingedConnections = new HashSet<>();
+    for (Transaction transaction : transactions) {
+      TransactionId id = transaction.id;
+      if (nowNanos - transaction.progress.firstWriteNanos < PING_INTERVAL_NANOS / 2
+          || transaction.progress.abortSent
+          || !epochKeeper.isCurrentEpoch(id)) {
+        continue;
+      }
+      for (int groupId : transaction.progress.getParticipantGroupIds()) {
+        Connection connection = view.getConnection(view.getLeaderId(groupId), groupId);
+        if (connection != null && pingedConnections.add(connection)) {
+          connection.send(new BrokerMessage.ProducerPing(id.producerId(), id.epoch()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.verdict.client;
+
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The producer state that application threads share with the event loop: what is in flight, and
+ * whether more may begin. Its lock is never held while other code runs, so admission never waits.
+ */
+final class TransactionRegistry {
+  /** How long the event loop's last report of a quorum is believed if the loop stops reporting. */
+  private static final long QUORUM_REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Clock clock;
+  private final UUID clusterId;
+  private final int shardCount;
+  private final long maxInFlightCount;
+  private final long maxMemoryBytes;
+  private final AtomicLong memoryBytes = new AtomicLong();
+  private final AtomicLongArray quorumExpiryNanos;
+  private final AtomicLongArray logTimesMillis;
+
+  /** Begun and not yet decided by the shard; holding the slot until then keeps sequences dense. */
+  private final Set<Transaction> transactions = new LinkedHashSet<>();
+
+  /** Unfinished calls. They share one timeout, so the first has the earliest deadline. */
+  private final Set<CommitCall> calls = new LinkedHashSet<>();
+
+  private final long[] nextSequences;
+  private long producerId;
+  private int epoch;
+  private boolean fenced;
+  private boolean closed;
+
+  TransactionRegistry(Clock clock, ClientConfig config, UUID clusterId, int shardCount) {
+    this.clock = clock;
+    this.clusterId = clusterId;
+    this.shardCount = shardCount;
+    maxInFlightCount = config.getLong("max.in.flight.transactions");
+    maxMemoryBytes = config.getLong("buffer.memory");
+    quorumExpiryNanos = new AtomicLongArray(shardCount);
+    logTimesMillis = new AtomicLongArray(shardCount);
+    nextSequences = new long[shardCount];
+  }
+
+  /** Throws {@link RefusedException} without taking a sequence number. */
+  synchronized Transaction beginTransaction(@Nullable String key, long deadlineNanos) {
+    int shard = key == null ? Shards.getHomeShard(producerId, shardCount) : getKeyShard(key);
+    checkAvailability(shard);
+    if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
+      throw new RefusedException(
+          Unknown.Reason.OVERLOADED,
+          "The producer is at its limit of max.in.flight.transactions=" + maxInFlightCount);
+    }
+    return addTransaction(shard, key, deadlineNanos);
+  }
+
+  /** Admits {@code call} and begins its first attempt, or does neither. */
+  synchronized Transaction beginFirstAttempt(KeyedCommitCall call) {
+    Transaction attempt = beginTransaction(call.handle.key(), call.getAttemptDeadlineNanos());
+    calls.add(call);
+    return attempt;
+  }
+
+  /** Begins a further attempt in the slot that {@code call} has held since its first. */
+  synchronized Transaction beginNextAttempt(KeyedCommitCall call) {
+    int shard = getKeyShard(call.handle.key());
+    checkAvailability(shard);
+    return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
+  }
+
+  synchronized void removeTransaction(Transaction transaction) {
+    transactions.remove(transaction);
+  }
+
+  synchronized List<Transaction> getTransactions() {
+    return List.copyOf(transactions);
+  }
+
+  /** Returns false if the producer is closed. */
+  synchronized boolean addCall(CommitCall call) {
+    return !closed && calls.add(call);
+  }
+
+  synchronized void removeCall(CommitCall call) {
+    calls.remove(call);
+  }
+
+  synchronized boolean hasCalls() {
+    return !calls.isEmpty();
+  }
+
+  synchronized boolean hasTransactions() {
+    return !transactions.isEmpty();
+  }
+
+  /** Ends every call with what is known now. */
+  void closeCalls() {
+    for (CommitCall call : getCallsDueBy(Long.MAX_VALUE)) {
+      call.expireCall(Unknown.Reason.CLOSED, "The producer is closed");
+    }
+  }
+
+  synchronized List<CommitCall> getCallsDueBy(long deadlineNanos) {
+    List<CommitCall> dueCalls = new ArrayList<>();
+    for (CommitCall call : calls) {
+      if (call.deadlineNanos > deadlineNanos) {
+        break;
+      }
+      dueCalls.add(call);
+    }
+    return dueCalls;
+  }
+
+  synchronized void setEpoch(long newProducerId, int newEpoch) {
+    producerId = newProducerId;
+    epoch = newEpoch;
+    Arrays.fill(nextSequences, 0);
+  }
+
+  synchronized void markFenced() {
+    fenced = true;
+  }
+
+  /** Refuses all later transactions and calls. Returns false if that was done before. */
+  synchronized boolean markClosed() {
+    boolean wasOpen = !closed;
+    closed = true;
+    return wasOpen;
+  }
+
+  void reportQuorum(int shard, boolean hasQuorum, long nowNanos) {
+    quorumExpiryNanos.set(shard, hasQuorum ? nowNanos + QUORUM_REPORT_TIMEOUT_NANOS : 0);
+  }
+
+  void advanceLogTime(int shard, long logTimeMillis) {
+    if (logTimeMillis > logTimesMillis.get(shard)) {
+      logTimesMillis.set(shard, logTimeMillis);
+    }
+  }
+
+  KeyHandle createKeyHandle(String key) {
+    return new KeyHandle(clusterId, key, logTimesMillis.get(getKeyShard(key)));
+  }
+
+  boolean reserveMemory(long bytes) {
+    if (memoryBytes.addAndGet(bytes) > maxMemoryBytes) {
+      releaseMemory(bytes);
+      return false;
+    }
+    return true;
+  }
+
+  void releaseMemory(long bytes) {
+    memoryBytes.addAndGet(-bytes);
+  }
+
+  /** Throws {@link RefusedException} instead of exceeding {@code buffer.memory}. */
+  void requireMemory(long bytes) {
+    if (!reserveMemory(bytes)) {
+      throw new RefusedException(
+          bytes > maxMemoryBytes ? Unknown.Reason.REJECTED : Unknown.Reason.OVERLOADED,
+          describeMemoryLimit());
+    }
+  }
+
+  String describeMemoryLimit() {
+    return "The unwritten records exceed buffer.memory=" + maxMemoryBytes;
+  }
+
+  private int getKeyShard(String key) {
+    return Shards.getKeyShard(key, shardCount);
+  }
+
+  private void checkAvailability(int shard) {
+    if (closed) {
+      throw new RefusedException(Unknown.Reason.CLOSED, "The producer is closed");
+    }
+    if (fenced) {
+      throw new RefusedException(
+          Unknown.Reason.FENCED, "Another producer has opened the same transactional.id");
+    }
+    if (clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard)) {
+      throw new RefusedException(
+          Unknown.Reason.NO_QUORUM,
+          "State log shard " + shard + " has shown no quorum in the last 2 s");
+    }
+  }
+
+  private Transaction addTransaction(int shard, @Nullable String key, long deadlineNanos) {
+    TransactionId id = new TransactionId(producerId, epoch, shard, nextSequences[shard]++);
+    Transaction transaction =
+        new Transaction(this, new TransactionHandle(clusterId, id), key, deadlineNanos);
+    transactions.add(transaction);
+    return transaction;
+  }
+}

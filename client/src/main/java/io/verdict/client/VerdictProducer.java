@@ -1,0 +1,453 @@
+package io.verdict.client;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits transactions across partitions, many at a time. It is thread-safe.
+ *
+ * <pre>{@code
+ * try (VerdictProducer<String, String> producer =
+ *     VerdictProducer.open(properties, new StringSerializer(), new StringSerializer())) {
+ *   Outcome outcome = producer.commitRecords("order-1842", records);
+ *   String reply = outcome.match(
+ *       committed -> "confirmed", aborted -> "cancelled", unknown -> "pending");
+ * }
+ * }</pre>
+ *
+ * <p>A commit call returns an {@link Outcome} within 10 s. Timeouts, fencing, interruption and
+ * {@link #close} are reported in that outcome and never thrown.
+ *
+ * <p>An asynchronous call never blocks. Its future completes on the producer's event loop, so a
+ * dependent action must not block either. Cancelling a future does not affect the transaction.
+ *
+ * @param <K> the type of record keys
+ * @param <V> the type of record values
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Ignored futures only release resources.
+public final class VerdictProducer<K, V> implements AutoCloseable {
+  /** A transaction that has buffered this much writes it without waiting for a flush. */
+  private static final int AUTOMATIC_FLUSH_BYTES = 1 << 20;
+
+  private final ClientRuntime runtime;
+  private final EventLoop loop;
+  private final ProducerSession session;
+  private final TransactionRegistry registry;
+  private final Serializer<K> keySerializer;
+  private final Serializer<V> valueSerializer;
+  private final long transactionTimeoutNanos;
+  private final long commitTimeoutNanos;
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  private VerdictProducer(
+      ClientRuntime runtime,
+      ProducerSession session,
+      ClientConfig config,
+      Serializer<K> keySerializer,
+      Serializer<V> valueSerializer) {
+    this.runtime = runtime;
+    this.loop = runtime.loop;
+    this.session = session;
+    this.registry = session.registry;
+    this.keySerializer = keySerializer;
+    this.valueSerializer = valueSerializer;
+    transactionTimeoutNanos = config.getNanos("transaction.timeout.ms");
+    commitTimeoutNanos = config.getNanos("commit.timeout.ms");
+    session.closed.thenRun(this::releaseResources);
+    if (runtime.ownsLoop()) {
+      expireOverdueCalls();
+    }
+  }
+
+  /**
+   * As {@link #open(Map, Serializer, Serializer)}, with the serializers that the properties {@code
+   * key.serializer} and {@code value.serializer} name.
+   */
+  public static <K, V> VerdictProducer<K, V> open(Map<?, ?> properties) {
+    ClientConfig config = new ClientConfig(properties);
+    return open(properties, config.createSerializer(true), config.createSerializer(false));
+  }
+
+  /**
+   * Connects to the cluster and obtains a producer epoch. With a {@code transactional.id}, this
+   * fences that id's earlier producers: whatever they have not committed by now is aborted.
+   *
+   * @param properties a map or {@link java.util.Properties} with Kafka's property names; {@code
+   *     bootstrap.servers} is required
+   * @throws IllegalArgumentException if a property is unknown or invalid
+   * @throws VerdictException if the producer is not open within {@code max.block.ms}
+   */
+  public static <K, V> VerdictProducer<K, V> open(
+      Map<?, ?> properties, Serializer<K> keySerializer, Serializer<V> valueSerializer) {
+    ClientConfig config = new ClientConfig(properties);
+    ClientRuntime runtime = ClientRuntime.startLoop(config);
+    try {
+      return runtime.awaitResult(
+          openProducer(runtime, config, keySerializer, valueSerializer),
+          config.getNanos("max.block.ms"));
+    } catch (RuntimeException failure) {
+      runtime.stopLoop();
+      throw failure;
+    }
+  }
+
+  /** The asynchronous form of {@link #open(Map, Serializer, Serializer)}. */
+  public static <K, V> CompletableFuture<VerdictProducer<K, V>> openAsync(
+      Map<?, ?> properties, Serializer<K> keySerializer, Serializer<V> valueSerializer) {
+    ClientConfig config = new ClientConfig(properties);
+    return openProducer(ClientRuntime.startLoop(config), config, keySerializer, valueSerializer);
+  }
+
+  /**
+   * Opens a producer on the caller's event loop, which other clients may share. The producer starts
+   * no thread and does not stop the loop. Its asynchronous calls keep their time bounds only while
+   * the loop runs.
+   */
+  public static <K, V> CompletableFuture<VerdictProducer<K, V>> openAsync(
+      Map<?, ?> properties,
+      Serializer<K> keySerializer,
+      Serializer<V> valueSerializer,
+      EventLoop loop) {
+    ClientConfig config = new ClientConfig(properties);
+    return openProducer(ClientRuntime.borrowLoop(loop), config, keySerializer, valueSerializer);
+  }
+
+  /**
+   * Commits {@code records} at most once per {@code idempotencyKey}, across all producers of the
+   * cluster, and retries aborted attempts until {@code commit.timeout.ms}. The outcome is the
+   * key's:
+   *
+   * <ul>
+   *   <li>{@link Committed} if this call or any other committed the key;
+   *   <li>{@link Aborted} only if the key is closed, so that no call ever will;
+   *   <li>{@link Unknown} otherwise, even if this call sent nothing, because another one may have
+   *       committed. Call again with the same key, or resolve the handle.
+   * </ul>
+   *
+   * @throws IllegalArgumentException if {@code idempotencyKey} is not 1 to 255 bytes of UTF-8. No
+   *     call can have committed such a key
+   */
+  public Outcome commitRecords(String idempotencyKey, List<ProducerRecord<K, V>> records) {
+    return awaitOutcome(startKeyedCommit(idempotencyKey, records));
+  }
+
+  /** The asynchronous form of {@link #commitRecords}. A refusal is an already completed future. */
+  public CompletableFuture<Outcome> commitRecordsAsync(
+      String idempotencyKey, List<ProducerRecord<K, V>> records) {
+    return startKeyedCommit(idempotencyKey, records).future;
+  }
+
+  /**
+   * Begins a transaction without any I/O. It is aborted unless it is committed within {@code
+   * transaction.timeout.ms}.
+   *
+   * @throws RefusedException at once, if there is no quorum or no free in-flight slot, or if the
+   *     producer is fenced or closed
+   */
+  public Transaction beginTransaction() {
+    return registry.beginTransaction(null, loop.getMonotonicNanos() + transactionTimeoutNanos);
+  }
+
+  /**
+   * Begins one attempt for {@code idempotencyKey}. If another transaction commits the key first,
+   * this one is {@link Aborted} with that winner. Prefer {@link #commitRecords}: one attempt's
+   * abort or refusal does not mean that the key failed.
+   *
+   * @throws RefusedException as {@link #beginTransaction()} does
+   */
+  public Transaction beginTransaction(String idempotencyKey) {
+    Limits.checkKey("idempotencyKey", idempotencyKey);
+    return registry.beginTransaction(
+        idempotencyKey, loop.getMonotonicNanos() + transactionTimeoutNanos);
+  }
+
+  /**
+   * Serializes {@code record} and buffers it until a flush, the commit, or 1 MiB is buffered. If
+   * the transaction is already aborted, the record is dropped and the commit reports the cause.
+   *
+   * <p>When {@code buffer.memory} is exhausted, this waits for the transaction's earlier records to
+   * be written, except on the event loop; if that frees too little, the transaction is aborted. Any
+   * exception, such as a serializer's, aborts it too, so it can never commit without this record.
+   *
+   * @throws IllegalArgumentException if the record exceeds 1 MiB
+   * @throws IllegalStateException after a commit call for {@code transaction}
+   */
+  public void sendRecord(Transaction transaction, ProducerRecord<K, V> record) {
+    checkOwner(transaction);
+    checkNotCommitting(transaction);
+    String failure = "sendRecord failed";
+    try {
+      SerializedRecord serialized = serializeRecord(record, loop.getWallClockMillis());
+      boolean buffered = bufferRecord(transaction, serialized);
+      if (!buffered && !runtime.isOnLoop()) {
+        flushTransaction(transaction);
+        buffered = bufferRecord(transaction, serialized);
+      }
+      failure = buffered ? null : registry.describeMemoryLimit();
+    } catch (TransactionAbortedException exception) {
+      failure = null;
+    } catch (RuntimeException exception) {
+      failure += ": " + exception;
+      throw exception;
+    } finally {
+      if (failure != null) {
+        abortLocally(transaction, AbortReason.WRITE_FAILED, failure);
+      }
+    }
+  }
+
+  /**
+   * Writes the buffered records and waits until each is durable. That fixes their order relative to
+   * this producer's other transactions, and holds back the partitions' consumers until the
+   * transaction ends. A commit needs no flush before it.
+   *
+   * @throws TransactionAbortedException if the transaction is aborted
+   * @throws IllegalStateException after a commit call for {@code transaction}
+   */
+  public void flushTransaction(Transaction transaction) {
+    runtime.checkMayBlock();
+    runtime.awaitResult(flushTransactionAsync(transaction), transactionTimeoutNanos);
+  }
+
+  /** The asynchronous form of {@link #flushTransaction}. */
+  public CompletableFuture<Void> flushTransactionAsync(Transaction transaction) {
+    checkOwner(transaction);
+    synchronized (transaction.lock) {
+      checkNotCommitting(transaction);
+      if (transaction.getOutcome() instanceof Aborted aborted) {
+        return CompletableFuture.failedFuture(new TransactionAbortedException(aborted));
+      }
+      CompletableFuture<Void> future = new CompletableFuture<>();
+      submitFlush(transaction, false, future);
+      return future;
+    }
+  }
+
+  /**
+   * Writes the remaining records and commits. After {@link Unknown}, do not repeat the work until
+   * the handle is resolved as aborted. A repeated call returns the first call's outcome.
+   */
+  public Outcome commitTransaction(Transaction transaction) {
+    return awaitOutcome(startCommit(transaction));
+  }
+
+  /** The asynchronous form of {@link #commitTransaction}. */
+  public CompletableFuture<Outcome> commitTransactionAsync(Transaction transaction) {
+    return startCommit(transaction).future.copy();
+  }
+
+  /**
+   * Aborts the transaction and returns {@link Aborted} at once. If a concurrent commit call has
+   * already sent its request, it is too late, and this returns that call's outcome.
+   */
+  public Outcome abortTransaction(Transaction transaction) {
+    checkOwner(transaction);
+    abortLocally(transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
+    FinalOutcome outcome = transaction.getOutcome();
+    return outcome != null ? outcome : commitTransaction(transaction);
+  }
+
+  /** The asynchronous form of {@link #abortTransaction}. */
+  public CompletableFuture<Outcome> abortTransactionAsync(Transaction transaction) {
+    checkOwner(transaction);
+    abortLocally(transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
+    FinalOutcome outcome = transaction.getOutcome();
+    return outcome != null
+        ? CompletableFuture.completedFuture(outcome)
+        : commitTransactionAsync(transaction);
+  }
+
+  /**
+   * Refuses new work, aborts the transactions without a commit call, lets commit calls finish, and
+   * releases the connections and serializers. On the event loop, it starts this without waiting.
+   */
+  @Override
+  public void close() {
+    close(Duration.ofNanos(commitTimeoutNanos));
+  }
+
+  /** As {@link #close()}, but commit calls end after {@code timeout} with what is known then. */
+  public void close(Duration timeout) {
+    long timeoutNanos =
+        Math.max(0, Math.min(TimeUnit.NANOSECONDS.convert(timeout), commitTimeoutNanos));
+    startClose(timeoutNanos);
+    if (runtime.isOnLoop()) {
+      return;
+    }
+    try {
+      runtime.awaitResult(stopped, timeoutNanos + ProducerSession.ABORT_TIMEOUT_NANOS);
+    } catch (RuntimeException interruptedOrBlocked) {
+      // The loop finishes the close when it runs; callers must not wait for that.
+      registry.closeCalls();
+    }
+  }
+
+  /** The asynchronous form of {@link #close()}. */
+  public CompletableFuture<Void> closeAsync() {
+    startClose(commitTimeoutNanos);
+    return stopped.copy();
+  }
+
+  private static <K, V> CompletableFuture<VerdictProducer<K, V>> openProducer(
+      ClientRuntime runtime,
+      ClientConfig config,
+      Serializer<K> keySerializer,
+      Serializer<V> valueSerializer) {
+    BatchEncoder encoder = new BatchEncoder(config.getString("compression.type"));
+    CompletableFuture<VerdictProducer<K, V>> result = new CompletableFuture<>();
+    ProducerOpener.openSession(runtime.loop, config, encoder)
+        .whenComplete(
+            (session, failure) -> {
+              if (failure != null) {
+                runtime.stopLoop();
+                result.completeExceptionally(failure);
+                return;
+              }
+              VerdictProducer<K, V> producer =
+                  new VerdictProducer<>(runtime, session, config, keySerializer, valueSerializer);
+              if (!result.complete(producer)) {
+                producer.closeAsync();
+              }
+            });
+    return result;
+  }
+
+  private CommitCall startKeyedCommit(String key, List<ProducerRecord<K, V>> records) {
+    Limits.checkKey("idempotencyKey", key);
+    long nowNanos = loop.getMonotonicNanos();
+    KeyHandle handle = registry.createKeyHandle(key);
+    KeyedCommitCall call =
+        new KeyedCommitCall(registry, handle, nowNanos, commitTimeoutNanos, transactionTimeoutNanos);
+    try {
+      List<SerializedRecord> serialized = new ArrayList<>(records.size());
+      long nowMillis = loop.getWallClockMillis();
+      for (ProducerRecord<K, V> record : records) {
+        serialized.add(serializeRecord(record, nowMillis));
+      }
+      call.setRecords(serialized);
+      submitFlush(
+          new TransactionDriver.Flush(call.beginAttempt(nowNanos), serialized, true, null, nowNanos));
+    } catch (RefusedException refusal) {
+      call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
+    } catch (RuntimeException failure) {
+      call.expireCall(Unknown.Reason.REJECTED, failure.toString());
+    }
+    return call;
+  }
+
+  private CommitCall startCommit(Transaction transaction) {
+    checkOwner(transaction);
+    CommitCall call;
+    synchronized (transaction.lock) {
+      call = transaction.getCommitCall();
+      if (call != null) {
+        return call;
+      }
+      call = new TransactionCommitCall(transaction, loop.getMonotonicNanos() + commitTimeoutNanos);
+      transaction.setCommitCall(call);
+      if (transaction.getOutcome() == null && registry.addCall(call)) {
+        submitFlush(transaction, true, null);
+        return call;
+      }
+    }
+    // This yields the earlier abort, if there is one.
+    call.expireCall(Unknown.Reason.CLOSED, "The producer is closed");
+    return call;
+  }
+
+  private Outcome awaitOutcome(CommitCall call) {
+    if (runtime.isOnLoop()) {
+      return call.expireCall(
+          Unknown.Reason.REJECTED,
+          "A blocking commit call was made on the event loop; use its asynchronous form");
+    }
+    return call.awaitOutcome(loop.getMonotonicNanos());
+  }
+
+  private SerializedRecord serializeRecord(ProducerRecord<K, V> record, long nowMillis) {
+    return SerializedRecord.serializeRecord(record, keySerializer, valueSerializer, nowMillis);
+  }
+
+  private boolean bufferRecord(Transaction transaction, SerializedRecord record) {
+    synchronized (transaction.lock) {
+      checkNotCommitting(transaction);
+      boolean buffered = transaction.bufferRecord(record);
+      if (transaction.getBufferedBytes() >= AUTOMATIC_FLUSH_BYTES) {
+        submitFlush(transaction, false, null);
+      }
+      return buffered;
+    }
+  }
+
+  /** Requires the transaction's lock, so that its flushes reach the loop in order. */
+  private void submitFlush(
+      Transaction transaction, boolean commit, @Nullable CompletableFuture<Void> future) {
+    submitFlush(
+        new TransactionDriver.Flush(
+            transaction, transaction.takeBufferedRecords(), commit, future, loop.getMonotonicNanos()));
+  }
+
+  private void submitFlush(TransactionDriver.Flush flush) {
+    loop.execute(() -> session.driver.addFlush(flush));
+  }
+
+  private void abortLocally(Transaction transaction, AbortReason reason, String detail) {
+    if (transaction.getOutcome() == null) {
+      transaction.abortLocally(reason, detail);
+      loop.execute(() -> session.driver.abortTransaction(transaction, reason, detail));
+    }
+  }
+
+  private void startClose(long timeoutNanos) {
+    if (registry.markClosed()) {
+      loop.execute(() -> session.startClose(timeoutNanos));
+    }
+  }
+
+  private void releaseResources() {
+    Utils.closeQuietly(keySerializer, "key serializer");
+    Utils.closeQuietly(valueSerializer, "value serializer");
+    runtime.stopLoop().whenComplete((unused, failure) -> stopped.complete(null));
+  }
+
+  /**
+   * The watchdog: ends the calls that a blocked event loop has left overdue. Each gets a thread of
+   * its own, because the callback that blocks the loop may block here too.
+   */
+  private void expireOverdueCalls() {
+    Executor executor = ClientRuntime.getBackgroundExecutor();
+    long overdueNanos = loop.getMonotonicNanos() - ClientRuntime.GRACE_NANOS;
+    for (CommitCall call : registry.getCallsDueBy(overdueNanos)) {
+      executor.execute(call::expireAtDeadline);
+    }
+    if (!stopped.isDone()) {
+      CompletableFuture.delayedExecutor(ProducerSession.TICK_NANOS, TimeUnit.NANOSECONDS, executor)
+          .execute(this::expireOverdueCalls);
+    }
+  }
+
+  private void checkOwner(Transaction transaction) {
+    if (transaction.registry != registry) {
+      throw new IllegalArgumentException("Transaction " + transaction + " is another producer's");
+    }
+  }
+
+  private static void checkNotCommitting(Transaction transaction) {
+    if (transaction.getCommitCall() != null) {
+      throw new IllegalStateException("Transaction " + transaction + " already has a commit call");
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.verdict.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** One batch of one transaction for one partition. Confined to the event loop. */
+final class Write {
+  final Transaction transaction;
+  final int groupId;
+  final String topic;
+  final int partition;
+
+  /** For each record of the batch, its index in the transaction's send order. */
+  final int[] recordIndexes;
+
+  long sequence;
+
+  /** Null once the write is acknowledged or abandoned. */
+  byte @Nullable [] batch;
+
+  Write(
+      Transaction transaction,
+      int groupId,
+      String topic,
+      int partition,
+      int[] recordIndexes,
+      byte[] batch) {
+    this.transaction = transaction;
+    this.groupId = groupId;
+    this.topic = topic;
+    this.partition = partition;
+    this.recordIndexes = recordIndexes;
+    this.batch = batch;
+  }
+
+  String describePartition() {
+    return "partition " + partition + " of topic '" + topic + "'";
+  }
+}
