@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A client's event loop, which it either owns or borrows, and the waits of its blocking calls. */
 final class ClientRuntime {
@@ -35,7 +36,7 @@ final class ClientRuntime {
   }
 
   static ClientRuntime startLoop(ClientConfig config) {
-    Network network = NettyNetwork.createClient(config.getString("client.id"), 1);
+    Network network = new NettyNetwork(config.getString("client.id"), 1, failure -> LoggerFactory.getLogger(ClientRuntime.class).error("The client's event loop has stopped", failure));
     return new ClientRuntime(network.getLoops().get(0), network);
   }
 

@@ -1,0 +1,112 @@
+package io.verdict.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import io.verdict.client.KeyStatus;
+import io.verdict.client.Outcome;
+import io.verdict.client.RecordPosition;
+import io.verdict.client.TransactionStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@code txn} command prints about one transaction or key, and its exit code. */
+final class OutcomeReport {
+  /** The values of the {@code outcome} field. */
+  enum Answer {
+    COMMITTED(ExitCode.SUCCESS),
+    ABORTED(ExitCode.ABORTED),
+    CLOSED(ExitCode.ABORTED),
+    UNKNOWN(ExitCode.UNKNOWN),
+    OPEN(ExitCode.UNKNOWN),
+    NOT_FOUND(ExitCode.UNKNOWN),
+    REFUSED(ExitCode.REFUSED);
+
+    private final int exitCode;
+
+    Answer(int exitCode) {
+      this.exitCode = exitCode;
+    }
+  }
+
+  private final Answer answer;
+  private final Map<String, Object> fields = new LinkedHashMap<>();
+  private List<RecordPosition> positions = List.of();
+
+  OutcomeReport(Answer answer) {
+    this.answer = answer;
+    addField("outcome", answer);
+  }
+
+  static OutcomeReport describeOutcome(Outcome outcome) {
+    return outcome.match(
+        committed -> {
+          OutcomeReport report =
+              new OutcomeReport(Answer.COMMITTED)
+                  .addField("handle", committed.handle())
+                  .addField("duplicate", committed.attemptCount() > 0 ? committed.duplicate() : null);
+          report.positions = committed.positions();
+          return report;
+        },
+        aborted ->
+            new OutcomeReport(Answer.ABORTED)
+                .addField("handle", aborted.handle())
+                .addField("reason", aborted.reason())
+                .addField("key_winner", aborted.keyWinner())
+                .addField("detail", aborted.detail()),
+        unknown ->
+            new OutcomeReport(Answer.UNKNOWN)
+                .addField("handle", unknown.handle())
+                .addField("reason", unknown.reason())
+                .addField("detail", unknown.detail()));
+  }
+
+  static OutcomeReport describeStatus(TransactionStatus status) {
+    return new OutcomeReport(Answer.valueOf(status.state().name()))
+        .addField("handle", status.handle())
+        .addField("reason", status.abortReason())
+        .addField("key_winner", status.keyWinner())
+        .addField("shard", status.shard())
+        .addField("log_index", status.logIndex() > 0 ? status.logIndex() : null);
+  }
+
+  static OutcomeReport describeKey(KeyStatus status) {
+    return new OutcomeReport(Answer.valueOf(status.state().name()))
+        .addField("key", status.key())
+        .addField("handle", status.winner())
+        .addField("shard", status.shard())
+        .addField("log_index", status.logIndex() > 0 ? status.logIndex() : null)
+        .addField("retention_ms", status.winner() == null ? status.retention().toMillis() : null);
+  }
+
+  /** Adds a field, unless {@code value} is null. */
+  OutcomeReport addField(String name, @Nullable Object value) {
+    if (value != null) {
+      fields.put(name, value instanceof Number || value instanceof Boolean ? value : value.toString());
+    }
+    return this;
+  }
+
+  /** Prints the report and returns the exit code. */
+  int printReport(OutputOptions output) {
+    Map<String, Object> json = new LinkedHashMap<>(fields);
+    if (!positions.isEmpty()) {
+      json.put("records", positions);
+    }
+    output.printReport(json, this::formatText);
+    return answer.exitCode;
+  }
+
+  private String formatText() {
+    return fields.entrySet().stream()
+            .map(field -> field.getKey() + ": " + field.getValue())
+            .collect(joining("\n"))
+        + positions.stream().map(position -> "\nrecord: " + formatPosition(position)).collect(joining());
+  }
+
+  static String formatPosition(RecordPosition position) {
+    return "%s partition %d offset %d"
+        .formatted(position.topic(), position.partition(), position.offset());
+  }
+}

@@ -1,0 +1,229 @@
+package io.verdict.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import io.verdict.cli.OutcomeReport.Answer;
+import io.verdict.client.RecordPosition;
+import io.verdict.client.RefusedException;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictException;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionHandle;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code verdict txn}. */
+@Command(
+    name = "txn",
+    description = "Commit transactions and look up their outcomes.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:committed",
+      "1:an error, which says nothing about the outcome",
+      "2:invalid arguments",
+      "3:aborted, or the key is closed",
+      "4:unknown, open or not found: it may still commit",
+      "5:refused before it began"
+    })
+final class TransactionCommand {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  record OpenTransactionList(List<OpenTransactionRow> transactions) {}
+
+  record OpenTransactionRow(
+      Answer outcome, String handle, long ageMs, List<RecordPosition> partitions) {}
+
+  @Command(name = "commit", description = "Commit records in one transaction.")
+  int commitRecords(
+      @Option(
+              names = "--record",
+              paramLabel = "TOPIC:KEY:VALUE",
+              required = true,
+              description = "A record; repeatable. An empty KEY is no key; VALUE may contain ':'.")
+          List<String> recordArguments,
+      @Option(
+              names = "--key",
+              paramLabel = "KEY",
+              description = "An idempotency key: commit at most once, and answer for the key.")
+          @Nullable String key,
+      @Option(
+              names = "--transactional-id",
+              paramLabel = "ID",
+              description = "Commit under this id, which fences its earlier producers.")
+          @Nullable String transactionalId,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    List<ProducerRecord<String, String>> records =
+        recordArguments.stream().map(TransactionCommand::parseRecord).toList();
+    if (key != null) {
+      checkKey("--key", key);
+    }
+    Map<String, String> properties = client.readProperties();
+    if (transactionalId != null) {
+      checkKey("--transactional-id", transactionalId);
+      properties.put("transactional.id", transactionalId);
+    }
+
+    VerdictProducer<String, String> producer;
+    try {
+      producer = VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
+    } catch (VerdictException failure) {
+      // Another instance may have committed the key, so a key is never merely refused.
+      return new OutcomeReport(key == null ? Answer.REFUSED : Answer.UNKNOWN)
+          .addField("key", key)
+          .addField("reason", failure.getErrorCode())
+          .addField("detail", failure.getMessage())
+          .printReport(output);
+    }
+    try (producer) {
+      OutcomeReport report =
+          key == null
+              ? commitWithoutKey(producer, records)
+              : OutcomeReport.describeOutcome(producer.commitRecords(key, records));
+      return report.addField("key", key).printReport(output);
+    }
+  }
+
+  @Command(
+      name = "resolve",
+      description =
+          "Get the final outcome. This aborts an open transaction, and closes an uncommitted key"
+              + " for good.")
+  int resolveOutcome(
+      @Parameters(paramLabel = "HANDLE", arity = "0..1") @Nullable String handleText,
+      @Option(names = "--key", paramLabel = "KEY", description = "A key, instead of HANDLE.")
+          @Nullable String key,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (handleText != null && key == null) {
+      Handle handle = Handle.parse(handleText);
+      try (VerdictAdmin admin = client.openAdmin()) {
+        return OutcomeReport.describeOutcome(admin.resolveOutcome(handle))
+            .addField("key", handle instanceof KeyHandle keyHandle ? keyHandle.key() : null)
+            .printReport(output);
+      }
+    }
+    if (key != null && handleText == null) {
+      checkKey("--key", key);
+      try (VerdictAdmin admin = client.openAdmin()) {
+        return OutcomeReport.describeKey(admin.resolveKey(key)).printReport(output);
+      }
+    }
+    throw new IllegalArgumentException("Give either HANDLE or --key");
+  }
+
+  @Command(
+      name = "status",
+      description = "Show a handle's state, shard and log position, without deciding it.")
+  int getStatus(
+      @Parameters(paramLabel = "HANDLE") String handleText,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    Handle handle = Handle.parse(handleText);
+    try (VerdictAdmin admin = client.openAdmin()) {
+      if (handle instanceof KeyHandle keyHandle) {
+        handle.checkCluster(admin.describeCluster().clusterId());
+        return OutcomeReport.describeKey(admin.lookupKey(keyHandle.key())).printReport(output);
+      }
+      return OutcomeReport.describeStatus(admin.getStatus((TransactionHandle) handle))
+          .printReport(output);
+    }
+  }
+
+  @Command(name = "lookup", description = "Show an idempotency key's state, without deciding it.")
+  int lookupKey(
+      @Option(names = "--key", paramLabel = "KEY", required = true, description = "The key.")
+          String key,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    checkKey("--key", key);
+    try (VerdictAdmin admin = client.openAdmin()) {
+      return OutcomeReport.describeKey(admin.lookupKey(key)).printReport(output);
+    }
+  }
+
+  @Command(name = "list", description = "List open transactions and the partitions they hold back.")
+  void listOpenTransactions(@Mixin ClientOptions client, @Mixin OutputOptions output)
+      throws IOException {
+    try (VerdictAdmin admin = client.openAdmin()) {
+      List<OpenTransactionRow> rows =
+          admin.listOpenTransactions().stream()
+              .map(
+                  open ->
+                      new OpenTransactionRow(
+                          Answer.OPEN,
+                          open.handle().toString(),
+                          open.age().toMillis(),
+                          open.firstRecords()))
+              .toList();
+      output.printReport(
+          new OpenTransactionList(rows),
+          () ->
+              rows.isEmpty()
+                  ? "No open transactions."
+                  : rows.stream().map(TransactionCommand::formatRow).collect(joining("\n")));
+    }
+  }
+
+  private static OutcomeReport commitWithoutKey(
+      VerdictProducer<String, String> producer, List<ProducerRecord<String, String>> records) {
+    try {
+      Transaction transaction = producer.beginTransaction();
+      records.forEach(record -> producer.sendRecord(transaction, record));
+      return OutcomeReport.describeOutcome(producer.commitTransaction(transaction));
+    } catch (RefusedException refusal) {
+      return new OutcomeReport(Answer.REFUSED)
+          .addField("reason", refusal.getReason())
+          .addField("detail", refusal.getMessage());
+    }
+  }
+
+  private static ProducerRecord<String, String> parseRecord(String argument) {
+    checkDecoded("--record", argument);
+    String[] parts = argument.split(":", 3);
+    if (parts.length < 3 || parts[0].isEmpty()) {
+      throw new IllegalArgumentException(
+          "--record '" + argument + "' is not of the form TOPIC:KEY:VALUE");
+    }
+    return new ProducerRecord<>(parts[0], parts[1].isEmpty() ? null : parts[1], parts[2]);
+  }
+
+  private static void checkKey(String option, String key) {
+    checkDecoded(option, key);
+    Limits.checkKey(option, key);
+  }
+
+  /** The JVM replaces bytes that it cannot decode, which would make different keys equal. */
+  private static void checkDecoded(String option, String argument) {
+    if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw new IllegalArgumentException(
+          option + " is not valid text in this locale's encoding; use UTF-8 and LC_ALL=C.UTF-8");
+    }
+  }
+
+  private static String formatRow(OpenTransactionRow row) {
+    return row.handle()
+        + " open for "
+        + row.ageMs()
+        + " ms, holding back"
+        + row.partitions().stream()
+            .map(position -> "\n  " + OutcomeReport.formatPosition(position))
+            .collect(joining());
+  }
+}
