@@ -45,7 +45,9 @@ final class ConsumeCommand implements Callable<Integer> {
   @Option(names = "--max-messages", paramLabel = "N", description = "Exit after N records.")
   long maxRecordCount = Long.MAX_VALUE;
 
-  @Option(names = "--print-key", description = "Print each record's key and a tab before its value.")
+  @Option(
+      names = "--print-key",
+      description = "Print each record's key and a tab before its value.")
   boolean printKey;
 
   @Mixin ClientOptions client;
@@ -136,7 +138,8 @@ final class ConsumeCommand implements Callable<Integer> {
         lastProgressNanos = System.nanoTime();
       } else if (exitAtEnd && System.nanoTime() - lastProgressNanos > PROGRESS_TIMEOUT.toNanos()) {
         throw new TimeoutException(
-            "No progress for %d s on %s".formatted(PROGRESS_TIMEOUT.toSeconds(), endOffsets.keySet()));
+            "No progress for %d s on %s"
+                .formatted(PROGRESS_TIMEOUT.toSeconds(), endOffsets.keySet()));
       }
     }
   }

@@ -45,7 +45,8 @@ final class OutcomeReport {
           OutcomeReport report =
               new OutcomeReport(Answer.COMMITTED)
                   .addField("handle", committed.handle())
-                  .addField("duplicate", committed.attemptCount() > 0 ? committed.duplicate() : null);
+                  .addField(
+                      "duplicate", committed.attemptCount() > 0 ? committed.duplicate() : null);
           report.positions = committed.positions();
           return report;
         },
@@ -83,7 +84,8 @@ final class OutcomeReport {
   /** Adds a field, unless {@code value} is null. */
   OutcomeReport addField(String name, @Nullable Object value) {
     if (value != null) {
-      fields.put(name, value instanceof Number || value instanceof Boolean ? value : value.toString());
+      fields.put(
+          name, value instanceof Number || value instanceof Boolean ? value : value.toString());
     }
     return this;
   }
@@ -102,7 +104,9 @@ final class OutcomeReport {
     return fields.entrySet().stream()
             .map(field -> field.getKey() + ": " + field.getValue())
             .collect(joining("\n"))
-        + positions.stream().map(position -> "\nrecord: " + formatPosition(position)).collect(joining());
+        + positions.stream()
+            .map(position -> "\nrecord: " + formatPosition(position))
+            .collect(joining());
   }
 
   static String formatPosition(RecordPosition position) {

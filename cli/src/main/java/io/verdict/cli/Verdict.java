@@ -18,6 +18,9 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One subcommand per line.
+      TopicCommand.class,
+      TransactionCommand.class,
+      ConsumeCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Verdict {

@@ -56,7 +56,8 @@ final class AdminCalls {
           call,
           transaction,
           true,
-          decision -> call.complete(Decisions.toOutcome(transaction, Objects.requireNonNull(decision))));
+          decision ->
+              call.complete(Decisions.toOutcome(transaction, Objects.requireNonNull(decision))));
     } else if (handle instanceof KeyHandle key) {
       requestKey(
           call,
@@ -72,7 +73,8 @@ final class AdminCalls {
   }
 
   void lookupKey(Call<KeyStatus> call, String key) {
-    requestKey(call, key, requestId -> new CoordinatorMessage.LookupKey(requestId, key), call::complete);
+    requestKey(
+        call, key, requestId -> new CoordinatorMessage.LookupKey(requestId, key), call::complete);
   }
 
   void resolveKey(Call<KeyStatus> call, String key) {
@@ -80,7 +82,8 @@ final class AdminCalls {
         call,
         key,
         requestId ->
-            new CoordinatorMessage.ResolveKey(requestId, key, CoordinatorMessage.ResolveKey.NO_HANDLE),
+            new CoordinatorMessage.ResolveKey(
+                requestId, key, CoordinatorMessage.ResolveKey.NO_HANDLE),
         call::complete);
   }
 
@@ -103,7 +106,10 @@ final class AdminCalls {
         call,
         () ->
             call.complete(
-                view.getMetadata().getTopics().stream().map(TopicMetadata::name).sorted().toList()));
+                view.getMetadata().getTopics().stream()
+                    .map(TopicMetadata::name)
+                    .sorted()
+                    .toList()));
   }
 
   void describeTopic(Call<TopicDescription> call, String name) {
@@ -112,7 +118,8 @@ final class AdminCalls {
         () -> {
           TopicMetadata topic = view.getMetadata().getTopic(name);
           if (topic == null) {
-            throw new VerdictException(ErrorCode.UNKNOWN_TOPIC, "Topic '" + name + "' does not exist");
+            throw new VerdictException(
+                ErrorCode.UNKNOWN_TOPIC, "Topic '" + name + "' does not exist");
           }
           call.complete(TopicDescription.describeTopic(topic, view));
         });
@@ -195,12 +202,16 @@ final class AdminCalls {
   }
 
   private void requestDecision(
-      Call<?> call, TransactionHandle handle, boolean resolve, Consumer<@Nullable Decision> onDecision) {
+      Call<?> call,
+      TransactionHandle handle,
+      boolean resolve,
+      Consumer<@Nullable Decision> onDecision) {
     TransactionId id = handle.transactionId();
     int shardCount = session.getDescription().shardCount();
     if (id.shard() < 0 || id.shard() >= shardCount) {
       throw new IllegalArgumentException(
-          "The handle names shard %d, but the cluster has %d shards".formatted(id.shard(), shardCount));
+          "The handle names shard %d, but the cluster has %d shards"
+              .formatted(id.shard(), shardCount));
     }
     call.sendRequest(
         new AdminSession.StatusKey(id, resolve),
@@ -209,7 +220,8 @@ final class AdminCalls {
         resolve
             ? new CoordinatorMessage.AbortTransaction(id, new int[0], AbortReason.RESOLVED)
             : new CoordinatorMessage.GetTransactionStatus(id),
-        response -> onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
+        response ->
+            onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
   }
 
   private void requestKey(
@@ -249,7 +261,9 @@ final class AdminCalls {
     }
     return new TransactionStatus(
         handle,
-        decision.isCommitted() ? TransactionStatus.State.COMMITTED : TransactionStatus.State.ABORTED,
+        decision.isCommitted()
+            ? TransactionStatus.State.COMMITTED
+            : TransactionStatus.State.ABORTED,
         shard,
         decision.logIndex(),
         decision.abortReason(),

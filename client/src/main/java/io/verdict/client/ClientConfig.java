@@ -50,7 +50,11 @@ final class ClientConfig {
         Type.INT,
         MAX_COMMIT_TIMEOUT_MILLIS,
         between(1, MAX_COMMIT_TIMEOUT_MILLIS));
-    define("max.in.flight.transactions", Type.INT, 1_000, between(1, Limits.MAX_IN_FLIGHT_TRANSACTIONS));
+    define(
+        "max.in.flight.transactions",
+        Type.INT,
+        1_000,
+        between(1, Limits.MAX_IN_FLIGHT_TRANSACTIONS));
     define("buffer.memory", Type.LONG, 32L << 20, atLeast(1));
     define(
         "compression.type",

@@ -36,7 +36,13 @@ final class ClientRuntime {
   }
 
   static ClientRuntime startLoop(ClientConfig config) {
-    Network network = new NettyNetwork(config.getString("client.id"), 1, failure -> LoggerFactory.getLogger(ClientRuntime.class).error("The client's event loop has stopped", failure));
+    Network network =
+        new NettyNetwork(
+            config.getString("client.id"),
+            1,
+            failure ->
+                LoggerFactory.getLogger(ClientRuntime.class)
+                    .error("The client's event loop has stopped", failure));
     return new ClientRuntime(network.getLoops().get(0), network);
   }
 

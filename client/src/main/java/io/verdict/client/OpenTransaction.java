@@ -40,7 +40,8 @@ public record OpenTransaction(
                         Duration.ofMillis(report.ageMillis()),
                         new ArrayList<>()))
             .firstRecords()
-            .add(new RecordPosition(topic.name(), partition.partitionIndex(), report.firstOffset()));
+            .add(
+                new RecordPosition(topic.name(), partition.partitionIndex(), report.firstOffset()));
       }
     }
     for (OpenTransaction transaction : transactions.values()) {

@@ -75,7 +75,8 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
     String error = cluster.getLastConnectionError();
     String suffix =
         " within max.block.ms=%d%s"
-            .formatted(config.getLong("max.block.ms"), error == null ? "" : "; last error: " + error);
+            .formatted(
+                config.getLong("max.block.ms"), error == null ? "" : "; last error: " + error);
     opened.completeExceptionally(
         session == null
             ? new VerdictException(

@@ -72,8 +72,10 @@ final class RecordPartitioner {
       for (int index = 0; index < indexes.length; index++) {
         indexes[index] += firstRecordIndex;
       }
-      PartitionMetadata partition = Objects.requireNonNull(view.getMetadata().getPartition(groupId));
-      writes.add(new Write(transaction, groupId, topic, partition.partitionIndex(), indexes, batch));
+      PartitionMetadata partition =
+          Objects.requireNonNull(view.getMetadata().getPartition(groupId));
+      writes.add(
+          new Write(transaction, groupId, topic, partition.partitionIndex(), indexes, batch));
       start = end;
     }
     return writes;

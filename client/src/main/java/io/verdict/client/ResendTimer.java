@@ -93,7 +93,9 @@ final class ResendTimer {
     if (dueNanos < timerNanos) {
       cancelTimer();
       timerNanos = dueNanos;
-      timer = loop.schedule(Math.max(dueNanos - loop.getMonotonicNanos(), MIN_DELAY_NANOS), this::fireTimer);
+      timer =
+          loop.schedule(
+              Math.max(dueNanos - loop.getMonotonicNanos(), MIN_DELAY_NANOS), this::fireTimer);
     }
   }
 

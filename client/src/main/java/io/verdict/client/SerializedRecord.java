@@ -36,7 +36,8 @@ record SerializedRecord(String topic, int partition, int keyHash, long timestamp
     byte[] value = valueSerializer.serialize(record.topic(), headers, record.value());
     Header[] headerArray = headers.toArray();
 
-    long size = getFieldSize(key) + getFieldSize(value) + ByteUtils.sizeOfVarint(headerArray.length);
+    long size =
+        getFieldSize(key) + getFieldSize(value) + ByteUtils.sizeOfVarint(headerArray.length);
     // The lengths of the key and the value, and the header count, do not count toward the limit.
     long framingBytes = size - (key == null ? 0 : key.length) - (value == null ? 0 : value.length);
     for (Header header : headerArray) {

@@ -30,7 +30,8 @@ public record TopicDescription(
   static TopicDescription describeTopic(TopicMetadata topic, ClusterView view) {
     List<Partition> partitions = new ArrayList<>();
     for (int groupId : topic.groupIds()) {
-      PartitionMetadata partition = Objects.requireNonNull(view.getMetadata().getPartition(groupId));
+      PartitionMetadata partition =
+          Objects.requireNonNull(view.getMetadata().getPartition(groupId));
       partitions.add(
           new Partition(
               partition.partitionIndex(),

@@ -197,7 +197,9 @@ final class TransactionDriver implements WriteSender.Listener {
       Transaction transaction = flush.transaction();
       long nowNanos = loop.getMonotonicNanos();
       String missing =
-          transaction.getOutcome() == null ? partitioner.findMissingPartition(flush.records()) : null;
+          transaction.getOutcome() == null
+              ? partitioner.findMissingPartition(flush.records())
+              : null;
       if (missing != null && shouldAwaitMetadata(flush, missing, nowNanos)) {
         return;
       }
@@ -272,7 +274,8 @@ final class TransactionDriver implements WriteSender.Listener {
       }
       previousGroupId = write.groupId;
     }
-    if (transaction.progress.participants.size() + newCount > Limits.MAX_PARTITIONS_PER_TRANSACTION) {
+    if (transaction.progress.participants.size() + newCount
+        > Limits.MAX_PARTITIONS_PER_TRANSACTION) {
       failWrite(
           transaction,
           Unknown.Reason.REJECTED,

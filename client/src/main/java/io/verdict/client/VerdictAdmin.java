@@ -67,13 +67,13 @@ public final class VerdictAdmin implements AutoCloseable {
   }
 
   /**
-   * Returns the final outcome of {@code handle}, and makes one if there is none: an open transaction
-   * is aborted, and an uncommitted key is closed, which cancels it for good. This needs a controller
-   * majority and no broker, and the answer never changes.
+   * Returns the final outcome of {@code handle}, and makes one if there is none: an open
+   * transaction is aborted, and an uncommitted key is closed, which cancels it for good. This needs
+   * a controller majority and no broker, and the answer never changes.
    *
    * @throws IllegalArgumentException if {@code handle} is from another cluster
-   * @throws VerdictException with {@code EXPIRED} if a key handle is first resolved after its resolve
-   *     window and the key is not found; the key may have been committed
+   * @throws VerdictException with {@code EXPIRED} if a key handle is first resolved after its
+   *     resolve window and the key is not found; the key may have been committed
    */
   public FinalOutcome resolveOutcome(Handle handle) {
     return awaitCall(() -> resolveOutcomeAsync(handle));
@@ -84,9 +84,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.resolveOutcome(call, handle));
   }
 
-  /**
-   * Returns a transaction's state and the position of its decision, without deciding it.
-   */
+  /** Returns a transaction's state and the position of its decision, without deciding it. */
   public TransactionStatus getStatus(TransactionHandle handle) {
     return awaitCall(() -> getStatusAsync(handle));
   }
@@ -96,9 +94,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.getStatus(call, handle));
   }
 
-  /**
-   * Returns the state of {@code idempotencyKey}, without deciding it.
-   */
+  /** Returns the state of {@code idempotencyKey}, without deciding it. */
   public KeyStatus lookupKey(String idempotencyKey) {
     return awaitCall(() -> lookupKeyAsync(idempotencyKey));
   }
@@ -110,9 +106,9 @@ public final class VerdictAdmin implements AutoCloseable {
   }
 
   /**
-   * Returns the transaction that committed {@code idempotencyKey}, or else closes the key. A bare key
-   * has no age, so {@code CLOSED} rules out a commit only within {@link KeyStatus#retention}; prefer
-   * {@link #resolveOutcome} when there is a handle.
+   * Returns the transaction that committed {@code idempotencyKey}, or else closes the key. A bare
+   * key has no age, so {@code CLOSED} rules out a commit only within {@link KeyStatus#retention};
+   * prefer {@link #resolveOutcome} when there is a handle.
    */
   public KeyStatus resolveKey(String idempotencyKey) {
     return awaitCall(() -> resolveKeyAsync(idempotencyKey));
@@ -124,9 +120,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.resolveKey(call, idempotencyKey));
   }
 
-  /**
-   * Returns the transactions that hold back consumers on live brokers, oldest first.
-   */
+  /** Returns the transactions that hold back consumers on live brokers, oldest first. */
   public List<OpenTransaction> listOpenTransactions() {
     return awaitCall(() -> listOpenTransactionsAsync());
   }
@@ -147,13 +141,14 @@ public final class VerdictAdmin implements AutoCloseable {
   }
 
   /** The asynchronous form of {@link #createTopic}. */
-  public CompletableFuture<Void> createTopicAsync(String name, int partitionCount, Map<String, String> configs) {
-    return performOperationAsync(new AdminOperation.CreateTopic(name, partitionCount, AdminOperation.USE_DEFAULT, new TreeMap<>(configs)));
+  public CompletableFuture<Void> createTopicAsync(
+      String name, int partitionCount, Map<String, String> configs) {
+    return performOperationAsync(
+        new AdminOperation.CreateTopic(
+            name, partitionCount, AdminOperation.USE_DEFAULT, new TreeMap<>(configs)));
   }
 
-  /**
-   * Deletes a topic and its records.
-   */
+  /** Deletes a topic and its records. */
   public void deleteTopic(String name) {
     awaitCall(() -> deleteTopicAsync(name));
   }
@@ -163,9 +158,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return performOperationAsync(new AdminOperation.DeleteTopic(name));
   }
 
-  /**
-   * Adds partitions up to {@code partitionCount}, which maps most keys to other partitions.
-   */
+  /** Adds partitions up to {@code partitionCount}, which maps most keys to other partitions. */
   public void growTopic(String name, int partitionCount) {
     awaitCall(() -> growTopicAsync(name, partitionCount));
   }
@@ -175,21 +168,19 @@ public final class VerdictAdmin implements AutoCloseable {
     return performOperationAsync(new AdminOperation.GrowTopic(name, partitionCount));
   }
 
-  /**
-   * Resets the settings in {@code resetNames} to their defaults, then sets {@code configs}.
-   */
+  /** Resets the settings in {@code resetNames} to their defaults, then sets {@code configs}. */
   public void configureTopic(String name, Map<String, String> configs, List<String> resetNames) {
     awaitCall(() -> configureTopicAsync(name, configs, resetNames));
   }
 
   /** The asynchronous form of {@link #configureTopic}. */
-  public CompletableFuture<Void> configureTopicAsync(String name, Map<String, String> configs, List<String> resetNames) {
-    return performOperationAsync(new AdminOperation.ConfigureTopic(name, new TreeMap<>(configs), List.copyOf(resetNames)));
+  public CompletableFuture<Void> configureTopicAsync(
+      String name, Map<String, String> configs, List<String> resetNames) {
+    return performOperationAsync(
+        new AdminOperation.ConfigureTopic(name, new TreeMap<>(configs), List.copyOf(resetNames)));
   }
 
-  /**
-   * Performs any metadata change, such as a reassignment; this client then sees its effect.
-   */
+  /** Performs any metadata change, such as a reassignment; this client then sees its effect. */
   public void performOperation(AdminOperation operation) {
     awaitCall(() -> performOperationAsync(operation));
   }
@@ -199,9 +190,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.performOperation(call, operation));
   }
 
-  /**
-   * Returns the names of all topics, in order.
-   */
+  /** Returns the names of all topics, in order. */
   public List<String> listTopics() {
     return awaitCall(() -> listTopicsAsync());
   }
@@ -211,9 +200,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall(AdminCalls::listTopics);
   }
 
-  /**
-   * Returns a topic's settings and partitions, or fails with {@code UNKNOWN_TOPIC}.
-   */
+  /** Returns a topic's settings and partitions, or fails with {@code UNKNOWN_TOPIC}. */
   public TopicDescription describeTopic(String name) {
     return awaitCall(() -> describeTopicAsync(name));
   }
@@ -223,9 +210,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.describeTopic(call, name));
   }
 
-  /**
-   * Returns the nodes and leaders. It also answers without a quorum, after about 1 s.
-   */
+  /** Returns the nodes and leaders. It also answers without a quorum, after about 1 s. */
   public ClusterStatus describeCluster() {
     return awaitCall(() -> describeClusterAsync());
   }
@@ -235,9 +220,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall(AdminCalls::describeCluster);
   }
 
-  /**
-   * Asks one node for its status, which includes its process's CPU time.
-   */
+  /** Asks one node for its status, which includes its process's CPU time. */
   public NodeMessage.NodeStatus getNodeStatus(int nodeId) {
     return awaitCall(() -> getNodeStatusAsync(nodeId));
   }

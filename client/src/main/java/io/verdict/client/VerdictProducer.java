@@ -255,7 +255,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    */
   public Outcome abortTransaction(Transaction transaction) {
     checkOwner(transaction);
-    abortLocally(transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
+    abortLocally(
+        transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
     FinalOutcome outcome = transaction.getOutcome();
     return outcome != null ? outcome : commitTransaction(transaction);
   }
@@ -263,7 +264,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   /** The asynchronous form of {@link #abortTransaction}. */
   public CompletableFuture<Outcome> abortTransactionAsync(Transaction transaction) {
     checkOwner(transaction);
-    abortLocally(transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
+    abortLocally(
+        transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
     FinalOutcome outcome = transaction.getOutcome();
     return outcome != null
         ? CompletableFuture.completedFuture(outcome)
@@ -330,7 +332,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     long nowNanos = loop.getMonotonicNanos();
     KeyHandle handle = registry.createKeyHandle(key);
     KeyedCommitCall call =
-        new KeyedCommitCall(registry, handle, nowNanos, commitTimeoutNanos, transactionTimeoutNanos);
+        new KeyedCommitCall(
+            registry, handle, nowNanos, commitTimeoutNanos, transactionTimeoutNanos);
     try {
       List<SerializedRecord> serialized = new ArrayList<>(records.size());
       long nowMillis = loop.getWallClockMillis();
@@ -339,7 +342,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       }
       call.setRecords(serialized);
       submitFlush(
-          new TransactionDriver.Flush(call.beginAttempt(nowNanos), serialized, true, null, nowNanos));
+          new TransactionDriver.Flush(
+              call.beginAttempt(nowNanos), serialized, true, null, nowNanos));
     } catch (RefusedException refusal) {
       call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
     } catch (RuntimeException failure) {
@@ -397,7 +401,11 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       Transaction transaction, boolean commit, @Nullable CompletableFuture<Void> future) {
     submitFlush(
         new TransactionDriver.Flush(
-            transaction, transaction.takeBufferedRecords(), commit, future, loop.getMonotonicNanos()));
+            transaction,
+            transaction.takeBufferedRecords(),
+            commit,
+            future,
+            loop.getMonotonicNanos()));
   }
 
   private void submitFlush(TransactionDriver.Flush flush) {
