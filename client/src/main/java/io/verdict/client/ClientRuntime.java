@@ -3,7 +3,6 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
-import io.verdict.protocol.netty.NettyNetwork;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -12,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** A client's event loop, which it either owns or borrows, and the waits of its blocking calls. */
 final class ClientRuntime {
@@ -36,14 +34,7 @@ final class ClientRuntime {
   }
 
   static ClientRuntime startLoop(ClientConfig config) {
-    Network network =
-        new NettyNetwork(
-            config.getString("client.id"),
-            1,
-            failure ->
-                LoggerFactory.getLogger(ClientRuntime.class)
-                    .error("The client's event loop has stopped", failure));
-    return new ClientRuntime(network.getLoops().get(0), network);
+    throw new UnsupportedOperationException("The TCP transport is not available yet");
   }
 
   /** Returns threads for work that must not depend on the event loop. */
