@@ -1,0 +1,266 @@
+package io.verdict.server.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
+import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
+import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.LogTime;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
+import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
+import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts the shards that one event loop of a controller owns, and routes requests to them. */
+public final class Coordinator {
+  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  private final int shardCount;
+  private final List<Shard> ownedShards = new ArrayList<>();
+  private final @Nullable Shard[] shardsByNumber;
+
+  /**
+   * Opens this loop's shards and registers their message handlers. It is called on the loop.
+   *
+   * @param initialVoters the founding membership, used only by replicas that are not yet stored
+   * @param leadershipListener is given each replica that gains leadership, to announce it
+   */
+  public Coordinator(
+      LoopContext context,
+      ReplicaHost host,
+      ClusterDescription description,
+      List<ReplicaId> initialVoters,
+      Worker.Factory workers,
+      KeyValueStore.Factory stores,
+      Consumer<Replica> leadershipListener,
+      CoordinatorConfig config) {
+    shardCount = description.shardCount();
+    shardsByNumber = new Shard[shardCount];
+    for (int number = 0; number < shardCount; number++) {
+      int groupId = GroupIds.getShardGroupId(number);
+      if (context.ownsGroup(groupId)) {
+        ShardStore store = new ShardStore(number, context.loop(), workers, stores, config);
+        Shard shard =
+            host.openReplica(
+                groupId,
+                initialVoters,
+                replica ->
+                    new Shard(context, replica, shardCount, store, config, leadershipListener));
+        ownedShards.add(shard);
+        shardsByNumber[number] = shard;
+      }
+    }
+    setTargetVoters(description);
+    registerTransactionHandlers(context.dispatcher());
+    registerKeyHandlers(context.dispatcher());
+    registerProducerHandlers(context.dispatcher());
+    registerShardHandlers(context.dispatcher());
+    context.cluster().addListener(new ClusterListener(context.cluster()));
+    context.loop().scheduleRepeating(TICK_INTERVAL_NANOS, () -> ownedShards.forEach(Shard::onTick));
+  }
+
+  /** Returns the replicas of this loop's shards. */
+  public List<Replica> getReplicas() {
+    return ownedShards.stream().map(Shard::getReplica).toList();
+  }
+
+  private void setTargetVoters(ClusterDescription description) {
+    int[] nodeIds =
+        description.controllers().stream()
+            .mapToInt(ClusterDescription.Controller::nodeId)
+            .toArray();
+    ownedShards.forEach(shard -> shard.getReplica().setTargetVoters(nodeIds));
+  }
+
+  private void registerTransactionHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        CommitTransaction.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        AbortTransaction.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        GetTransactionStatus.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        InquireOutcome.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+  }
+
+  private void routeRequest(TransactionRequest request) {
+    ErrorCode error = request.getValidationError(shardCount);
+    Shard shard = getShard(request.id().shard());
+    if (error == ErrorCode.NONE && shard != null) {
+      shard.handleRequest(request);
+    } else {
+      request
+          .requester()
+          .sendUndecided(request.id(), error == ErrorCode.NONE ? ErrorCode.NOT_LEADER : error, 0);
+    }
+  }
+
+  private void registerKeyHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        LookupKey.class,
+        (connection, message) ->
+            routeToLeader(
+                Limits.isValidKey(message.key()),
+                Shards.getKeyShard(message.key(), shardCount),
+                leader -> leader.keys().lookupKey(connection, message),
+                error -> connection.send(KeyManager.createRefusal(message.requestId(), error))));
+    dispatcher.register(
+        ResolveKey.class,
+        (connection, message) ->
+            routeToLeader(
+                Limits.isValidKey(message.key())
+                    && message.handleLogTimeMillis() >= ResolveKey.NO_HANDLE,
+                Shards.getKeyShard(message.key(), shardCount),
+                leader -> leader.keys().resolveKey(connection, message),
+                error -> connection.send(KeyManager.createRefusal(message.requestId(), error))));
+  }
+
+  private void registerProducerHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        OpenProducer.class,
+        (connection, message) ->
+            routeToLeader(
+                isValidOpen(message),
+                message.shard(),
+                leader -> leader.producers().openProducer(connection, message),
+                error -> connection.send(ProducerManager.createRefusal(message, error))));
+    dispatcher.register(
+        CheckProducer.class,
+        (connection, message) ->
+            routeToLeader(
+                true,
+                Shards.getHomeShard(message.producerId(), shardCount),
+                leader -> leader.producers().checkProducer(connection, message),
+                error -> connection.send(ProducerManager.createRefusal(message, error))));
+    dispatcher.register(
+        CloseProducer.class,
+        (connection, message) ->
+            runIfLeader(
+                Shards.getHomeShard(message.producerId(), shardCount),
+                leader -> leader.producers().closeProducer(connection, message)));
+    dispatcher.register(RefreshProducer.class, this::refreshProducer);
+  }
+
+  private boolean isValidOpen(OpenProducer message) {
+    String transactionalId = message.transactionalId();
+    return transactionalId == null
+        ? message.shard() >= 0 && message.shard() < shardCount
+        : Limits.isValidKey(transactionalId)
+            && Shards.getHomeShard(transactionalId, shardCount) == message.shard();
+  }
+
+  private void refreshProducer(Connection connection, RefreshProducer message) {
+    Shard shard = getShard(message.shard());
+    if (shard != null) {
+      connection.send(new LogTime(message.shard(), shard.getLogTimeMillis()));
+      runIfLeader(message.shard(), leader -> leader.evictor().refreshProducer(message));
+    }
+  }
+
+  private void registerShardHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        PropagateEpochs.class,
+        (connection, message) ->
+            runIfLeader(
+                message.shard(), leader -> leader.propagator().importChanges(connection, message)));
+    dispatcher.register(
+        EpochsPropagated.class,
+        (connection, message) ->
+            runIfLeader(
+                message.homeShard(), leader -> leader.propagator().handleAcknowledgement(message)));
+    dispatcher.register(
+        FindIdleProducers.class,
+        (connection, message) ->
+            runIfLeader(
+                message.shard(),
+                leader -> leader.evictor().findIdleProducers(connection, message)));
+    dispatcher.register(
+        IdleProducers.class,
+        (connection, message) ->
+            runIfLeader(
+                message.homeShard(), leader -> leader.evictor().handleIdleProducers(message)));
+  }
+
+  private void routeToLeader(
+      boolean valid,
+      int shardNumber,
+      Consumer<ShardLeader> handler,
+      Consumer<ErrorCode> onRefusal) {
+    ShardLeader leader = getLeader(shardNumber);
+    if (valid && leader != null) {
+      handler.accept(leader);
+    } else {
+      onRefusal.accept(valid ? ErrorCode.NOT_LEADER : ErrorCode.INVALID_REQUEST);
+    }
+  }
+
+  private void runIfLeader(int shardNumber, Consumer<ShardLeader> handler) {
+    ShardLeader leader = getLeader(shardNumber);
+    if (leader != null) {
+      handler.accept(leader);
+    }
+  }
+
+  private @Nullable ShardLeader getLeader(int shardNumber) {
+    Shard shard = getShard(shardNumber);
+    return shard == null ? null : shard.getLeader();
+  }
+
+  private @Nullable Shard getShard(int number) {
+    return number >= 0 && number < shardCount ? shardsByNumber[number] : null;
+  }
+
+  private final class ClusterListener implements ClusterView.Listener {
+    private final ClusterView cluster;
+
+    ClusterListener(ClusterView cluster) {
+      this.cluster = cluster;
+    }
+
+    @Override
+    public void onRouteChange(int groupId) {
+      int changedShard = GroupIds.getShard(groupId);
+      if (changedShard >= 0 && changedShard < shardCount) {
+        for (int number = 0; number < shardCount; number++) {
+          runIfLeader(number, leader -> leader.propagator().onRouteChange(changedShard));
+        }
+      }
+    }
+
+    @Override
+    public void onMetadataChange(int[] changedGroupIds) {
+      ClusterDescription description = cluster.getDescription();
+      if (description != null) {
+        setTargetVoters(description);
+      }
+    }
+  }
+}

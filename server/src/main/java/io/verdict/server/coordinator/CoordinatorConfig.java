@@ -1,0 +1,71 @@
+package io.verdict.server.coordinator;
+
+import java.time.Duration;
+
+/**
+ * The coordinator's settings. Counts and sizes are per shard. Nodes may differ, since the leader
+ * logs every choice that depends on them.
+ *
+ * @param keyRetention how long a committed idempotency key is found at least
+ * @param resolveWindow how long after its log time a key handle may first be resolved
+ * @param producerIdleTimeout how long an epoch stays open without any activity
+ * @param maxOpenProducers the open producer epochs of the whole cluster
+ * @param maxPendingRequests the bound of each request queue of a leader
+ * @param logRetentionBytes the applied entries kept for lagging replicas and for inspection
+ */
+public record CoordinatorConfig(
+    Duration keyRetention,
+    Duration resolveWindow,
+    Duration producerIdleTimeout,
+    int maxOpenProducers,
+    int maxPendingRequests,
+    long logRetentionBytes) {
+  public static final CoordinatorConfig DEFAULT =
+      new CoordinatorConfig(
+          Duration.ofHours(24),
+          Duration.ofHours(6),
+          Duration.ofHours(1),
+          100_000,
+          200_000,
+          256L << 20);
+
+  /** Keys are stored 2% longer, in case a leader's monotonic clock runs fast. */
+  private static final int DRIFT_MARGIN_DIVISOR = 50;
+
+  /** More generations free disk space sooner, but each one adds a probe to every lookup. */
+  private static final int KEY_GENERATION_COUNT = 4;
+
+  public CoordinatorConfig {
+    checkPositive("keyRetention in seconds", keyRetention.toSeconds());
+    checkPositive("resolveWindow in seconds", resolveWindow.toSeconds());
+    checkPositive("producerIdleTimeout in seconds", producerIdleTimeout.toSeconds());
+    checkPositive("maxOpenProducers", maxOpenProducers);
+    checkPositive("maxPendingRequests", maxPendingRequests);
+    checkPositive("logRetentionBytes", logRetentionBytes);
+  }
+
+  /** Returns the log time for which a key is stored. */
+  long getKeyLifetimeMillis() {
+    return addDriftMargin(keyRetention.plus(resolveWindow));
+  }
+
+  /** Returns the log time for which a key handle can close its key. */
+  long getHandleLifetimeMillis() {
+    return addDriftMargin(resolveWindow);
+  }
+
+  /** Returns the span of log time whose keys share a table and expire together. */
+  long getKeyGenerationMillis() {
+    return getKeyLifetimeMillis() / KEY_GENERATION_COUNT;
+  }
+
+  private static long addDriftMargin(Duration duration) {
+    return duration.toMillis() + duration.toMillis() / DRIFT_MARGIN_DIVISOR;
+  }
+
+  private static void checkPositive(String name, long value) {
+    if (value <= 0) {
+      throw new IllegalArgumentException(name + " must be positive, but is " + value);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.verdict.server.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
+import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
+import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.Connection;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Sends a leader's outbox to the other shards, and imports theirs. Changes are numbered per home
+ * shard and imported once and in order, so a delayed message can never reopen a closed epoch.
+ */
+final class EpochPropagator {
+  private static final int MAX_CHANGES_PER_MESSAGE = 2_048;
+  private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private final ShardState state;
+  private final EpochOutbox outbox;
+  private final LeaderLog log;
+  private final ClusterView cluster;
+  private final Clock clock;
+
+  // Indexed by shard.
+  private final long[] acknowledgedNumbers;
+  private final long[] resendDeadlinesNanos;
+  private final long[] logTimesMillis;
+  private final long[] appendedImportNumbers;
+
+  private final ArrayDeque<WaitingTask> waitingTasks = new ArrayDeque<>();
+  private long appendedPropagatedNumber;
+
+  private record WaitingTask(long changeNumber, Runnable task) {}
+
+  EpochPropagator(ShardState state, LeaderLog log, ClusterView cluster, Clock clock) {
+    this.state = state;
+    this.outbox = state.getOutbox();
+    this.log = log;
+    this.cluster = cluster;
+    this.clock = clock;
+    int shardCount = state.getShardCount();
+    appendedPropagatedNumber = outbox.getPropagatedNumber();
+    acknowledgedNumbers = new long[shardCount];
+    Arrays.fill(acknowledgedNumbers, appendedPropagatedNumber);
+    acknowledgedNumbers[state.getShard()] = Long.MAX_VALUE;
+    resendDeadlinesNanos = new long[shardCount];
+    logTimesMillis = new long[shardCount];
+    appendedImportNumbers = new long[shardCount];
+    Arrays.setAll(appendedImportNumbers, state::getImportedNumber);
+  }
+
+  /** Runs {@code task} once every shard has committed the changes that are now in the outbox. */
+  void runAfterPropagation(Runnable task) {
+    if (outbox.getChangeCount() == 0) {
+      task.run();
+    } else {
+      waitingTasks.add(new WaitingTask(outbox.getLastNumber(), task));
+    }
+  }
+
+  /** Sends the changes that are due, and logs which ones have reached every shard. */
+  void advancePropagation() {
+    if (outbox.getChangeCount() == 0) {
+      return;
+    }
+    long nowNanos = clock.getMonotonicNanos();
+    long propagatedNumber = outbox.getLastNumber();
+    for (int shard = 0; shard < acknowledgedNumbers.length; shard++) {
+      long acknowledgedNumber = acknowledgedNumbers[shard];
+      propagatedNumber = Math.min(propagatedNumber, acknowledgedNumber);
+      if (acknowledgedNumber < outbox.getLastNumber() && nowNanos >= resendDeadlinesNanos[shard]) {
+        resendDeadlinesNanos[shard] = nowNanos + RESEND_INTERVAL_NANOS;
+        List<EpochChange> changes =
+            outbox.getChangesAfter(acknowledgedNumber, MAX_CHANGES_PER_MESSAGE);
+        cluster.sendToLeader(
+            GroupIds.getShardGroupId(shard),
+            new PropagateEpochs(shard, state.getShard(), acknowledgedNumber + 1, changes));
+      }
+    }
+    if (propagatedNumber > appendedPropagatedNumber) {
+      appendedPropagatedNumber = propagatedNumber;
+      log.appendRecord(
+          new StateRecord.CompletePropagation(propagatedNumber, logTimesMillis.clone()),
+          index -> runWaitingTasks());
+    }
+  }
+
+  void onRouteChange(int shard) {
+    resendDeadlinesNanos[shard] = 0;
+    advancePropagation();
+  }
+
+  void handleAcknowledgement(EpochsPropagated message) {
+    int shard = message.shard();
+    logTimesMillis[shard] = Math.max(logTimesMillis[shard], message.logTimeMillis());
+    if (message.lastNumber() > acknowledgedNumbers[shard]) {
+      acknowledgedNumbers[shard] = message.lastNumber();
+      onRouteChange(shard);
+    }
+  }
+
+  /** Imports changes even under overload, since fencing depends on it and outboxes are bounded. */
+  void importChanges(Connection connection, PropagateEpochs message) {
+    if (log.getResolutionError() != ErrorCode.NONE) {
+      return;
+    }
+    int homeShard = message.homeShard();
+    long number = message.firstNumber();
+    for (EpochChange change : message.changes()) {
+      if (number++ == appendedImportNumbers[homeShard] + 1) {
+        appendedImportNumbers[homeShard]++;
+        log.appendEpochChange(
+            change.producerId(), new StateRecord.ImportEpochChange(homeShard, change));
+      }
+    }
+    log.runAfterCommit(
+        () ->
+            connection.send(
+                new EpochsPropagated(
+                    state.getShard(),
+                    homeShard,
+                    state.getImportedNumber(homeShard),
+                    state.getLogTimeMillis())));
+  }
+
+  private void runWaitingTasks() {
+    while (!waitingTasks.isEmpty()
+        && waitingTasks.getFirst().changeNumber() <= outbox.getPropagatedNumber()) {
+      waitingTasks.removeFirst().task().run();
+    }
+  }
+}

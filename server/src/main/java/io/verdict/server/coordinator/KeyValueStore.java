@@ -1,0 +1,44 @@
+package io.verdict.server.coordinator;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's sorted tables on disk. Every method blocks, so it is called from a {@code Worker}; two
+ * workers may call it concurrently. A crash may lose any write that was not flushed.
+ */
+public interface KeyValueStore {
+  /** Returns the ids of the existing tables, in ascending order. */
+  List<Long> getTableIds();
+
+  /** Writes {@code entries}, and creates the table if it does not exist. */
+  void putEntries(long tableId, List<Entry> entries) throws IOException;
+
+  /** Returns the value of each key, or null where the key or the table does not exist. */
+  List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) throws IOException;
+
+  /**
+   * Returns the entries from {@code firstKey} on, in unsigned byte order, until their size reaches
+   * {@code maxBytes}. The result is empty only if there is none.
+   */
+  List<Entry> scanEntries(long tableId, byte[] firstKey, int maxBytes) throws IOException;
+
+  /** Hints that a table gets no more writes, so it may be optimized for reads in the background. */
+  void sealTable(long tableId) throws IOException;
+
+  void dropTable(long tableId) throws IOException;
+
+  /** Makes all earlier writes durable. */
+  void flushWrites() throws IOException;
+
+  /** A key and its value. Neither array is modified. */
+  record Entry(byte[] key, byte[] value) {}
+
+  /** Opens the stores of one node, and closes them when the node stops. */
+  @FunctionalInterface
+  interface Factory {
+    /** Opens a shard's store, and creates it if it does not exist. */
+    KeyValueStore openStore(int shard) throws IOException;
+  }
+}

@@ -1,0 +1,205 @@
+package io.verdict.server.coordinator;
+
+import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.raft.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * A shard's log as its leader uses it during one term. The records of one iteration share an entry.
+ *
+ * <p>Callbacks run in append order, after their entry is applied. When the term ends they are
+ * dropped, since their records may or may not commit; requesters resend to the next leader.
+ */
+final class LeaderLog {
+  private static final int MAX_RECORDS_PER_ENTRY = 2_048;
+
+  /** An idle leader logs its time this often, so that keys and producers still expire. */
+  private static final long LOG_TIME_INTERVAL_MILLIS = 2_000;
+
+  private final Replica replica;
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final long term;
+  private final long startLogTimeMillis;
+  private final long startNanos;
+  private final ArrayDeque<Batch> bufferedBatches = new ArrayDeque<>();
+  private final ArrayDeque<Batch> appendedBatches = new ArrayDeque<>();
+  private final Multiset<Long> producersWithEpochChange = HashMultiset.create();
+  private List<Runnable> unconfirmedTasks = new ArrayList<>();
+  private long lastEntryLogTimeMillis;
+  private int waitingTaskCount;
+  private boolean flushScheduled;
+  private boolean active = true;
+
+  private static final class Batch {
+    final List<StateRecord> records = new ArrayList<>();
+    final List<LongConsumer> callbacks = new ArrayList<>();
+    long index;
+  }
+
+  LeaderLog(Replica replica, EventLoop loop, CoordinatorConfig config, long logTimeMillis) {
+    this.replica = replica;
+    this.loop = loop;
+    this.config = config;
+    this.term = replica.getTerm();
+    this.startLogTimeMillis = logTimeMillis;
+    this.startNanos = loop.getMonotonicNanos();
+    this.lastEntryLogTimeMillis = logTimeMillis - LOG_TIME_INTERVAL_MILLIS;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  void endTerm() {
+    active = false;
+  }
+
+  /** Returns why new work must be refused, or NONE. */
+  ErrorCode getAdmissionError() {
+    return replica.getAppendError();
+  }
+
+  /** Returns why a resolution must be refused, or NONE. Overload and a full disk are no reason. */
+  ErrorCode getResolutionError() {
+    ErrorCode error = replica.getAppendError();
+    if (error == ErrorCode.NOT_LEADER) {
+      return error;
+    }
+    return replica.hasQuorum() ? ErrorCode.NONE : ErrorCode.NO_QUORUM;
+  }
+
+  /** Returns the number of tasks in {@link #runAfterCommit} and {@link #confirmLeadership}. */
+  int getWaitingTaskCount() {
+    return waitingTaskCount;
+  }
+
+  void appendRecord(StateRecord record) {
+    if (bufferedBatches.isEmpty()
+        || bufferedBatches.getLast().records.size() >= MAX_RECORDS_PER_ENTRY) {
+      bufferedBatches.add(new Batch());
+    }
+    bufferedBatches.getLast().records.add(record);
+    scheduleFlush();
+  }
+
+  /** Appends {@code record}; {@code onCommit} receives the index of its entry. */
+  void appendRecord(StateRecord record, LongConsumer onCommit) {
+    appendRecord(record);
+    bufferedBatches.getLast().callbacks.add(onCommit);
+  }
+
+  /** Appends a record that may close the open epoch of {@code producerId}. */
+  void appendEpochChange(long producerId, StateRecord record) {
+    producersWithEpochChange.add(producerId);
+    appendRecord(record, index -> producersWithEpochChange.remove(producerId));
+  }
+
+  /** While this is true, no decision for the producer may be appended: its epoch may be closing. */
+  boolean hasUncommittedEpochChange(long producerId) {
+    return !producersWithEpochChange.isEmpty() && producersWithEpochChange.contains(producerId);
+  }
+
+  /** Runs {@code task} once all records appended so far are applied, which may be immediately. */
+  void runAfterCommit(Runnable task) {
+    Batch lastBatch =
+        bufferedBatches.isEmpty() ? appendedBatches.peekLast() : bufferedBatches.getLast();
+    if (lastBatch == null) {
+      task.run();
+      return;
+    }
+    waitingTaskCount++;
+    lastBatch.callbacks.add(
+        index -> {
+          waitingTaskCount--;
+          task.run();
+        });
+  }
+
+  /** Runs {@code task} once the state is known to include all that was committed before now. */
+  void confirmLeadership(Runnable task) {
+    unconfirmedTasks.add(task);
+    waitingTaskCount++;
+    scheduleFlush();
+  }
+
+  void onEntryApplied(long index) {
+    Batch batch = appendedBatches.getFirst();
+    check(batch.index == index, "Applied index %d, but expected %d", index, batch.index);
+    // A callback may add further callbacks to this batch.
+    for (int position = 0; position < batch.callbacks.size(); position++) {
+      batch.callbacks.get(position).accept(index);
+    }
+    appendedBatches.removeFirst();
+  }
+
+  void onTick() {
+    if (bufferedBatches.isEmpty()
+        && appendedBatches.isEmpty()
+        && getLogTimeMillis() - lastEntryLogTimeMillis >= LOG_TIME_INTERVAL_MILLIS
+        && getAdmissionError() == ErrorCode.NONE) {
+      bufferedBatches.add(new Batch());
+    }
+    if (!bufferedBatches.isEmpty()) {
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.runBeforeFlush(this::flushBatches);
+    }
+  }
+
+  private void flushBatches() {
+    flushScheduled = false;
+    if (!active || !replica.isLeader() || replica.getTerm() != term) {
+      return;
+    }
+    // During a leadership transfer the records stay buffered, in case the transfer fails.
+    while (!bufferedBatches.isEmpty() && replica.getAppendError() != ErrorCode.NOT_LEADER) {
+      appendBatch(bufferedBatches.removeFirst());
+    }
+    if (!unconfirmedTasks.isEmpty()) {
+      List<Runnable> tasks = unconfirmedTasks;
+      unconfirmedTasks = new ArrayList<>();
+      replica.confirmLeadership(
+          confirmed -> {
+            waitingTaskCount -= tasks.size();
+            if (confirmed && active) {
+              tasks.forEach(Runnable::run);
+            }
+          });
+    }
+  }
+
+  private void appendBatch(Batch batch) {
+    lastEntryLogTimeMillis = getLogTimeMillis();
+    StateLogEntry entry =
+        new StateLogEntry(
+            lastEntryLogTimeMillis,
+            Math.max(0, lastEntryLogTimeMillis - config.getKeyLifetimeMillis()),
+            Math.max(0, lastEntryLogTimeMillis - config.getHandleLifetimeMillis()),
+            batch.records);
+    batch.index = replica.appendEntry(entry.encodePayload());
+    appendedBatches.add(batch);
+  }
+
+  private long getLogTimeMillis() {
+    return startLogTimeMillis + NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
+  }
+}

@@ -1,0 +1,139 @@
+package io.verdict.server.coordinator;
+
+import static io.verdict.protocol.InvariantViolation.check;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.verdict.protocol.transaction.Decision;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer epoch on one shard. Pages with undecided sequences are on the heap. A full page
+ * moves to the store and is remembered only as part of a range, so heap use follows the
+ * transactions in flight, not the history.
+ */
+final class ProducerEpoch {
+  private final long producerId;
+  private final int epoch;
+  private final String principal;
+  private final Long2ObjectHashMap<OutcomePage> partialPages = new Long2ObjectHashMap<>();
+  private final RangeSet<Long> storedPages = TreeRangeSet.create();
+  private long lastActivityMillis;
+
+  /**
+   * The stored form of an epoch, in a snapshot or after it closed.
+   *
+   * @param storedPageRuns the inclusive start and the exclusive end of each run of stored pages
+   */
+  record Image(
+      long producerId,
+      int epoch,
+      String principal,
+      long lastActivityMillis,
+      long[] storedPageRuns,
+      List<OutcomePage.Image> partialPages) {}
+
+  ProducerEpoch(long producerId, int epoch, String principal, long logTimeMillis) {
+    this.producerId = producerId;
+    this.epoch = epoch;
+    this.principal = principal;
+    this.lastActivityMillis = logTimeMillis;
+  }
+
+  ProducerEpoch(Image image) {
+    this(image.producerId(), image.epoch(), image.principal(), image.lastActivityMillis());
+    long[] runs = image.storedPageRuns();
+    for (int index = 0; index < runs.length; index += 2) {
+      storedPages.add(Range.closedOpen(runs[index], runs[index + 1]));
+    }
+    for (OutcomePage.Image page : image.partialPages()) {
+      partialPages.put(page.pageNumber(), new OutcomePage(page));
+    }
+  }
+
+  long getProducerId() {
+    return producerId;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  String getPrincipal() {
+    return principal;
+  }
+
+  long getLastActivityMillis() {
+    return lastActivityMillis;
+  }
+
+  void recordActivity(long logTimeMillis) {
+    lastActivityMillis = logTimeMillis;
+  }
+
+  /** Returns null if {@code sequence} is undecided or {@link #isStored}. */
+  @Nullable Decision getHeapDecision(long sequence) {
+    OutcomePage page = partialPages.get(OutcomePage.getPageNumber(sequence));
+    return page == null ? null : page.getDecision(sequence);
+  }
+
+  /** Returns whether {@code sequence} is decided and its page is in the store. */
+  boolean isStored(long sequence) {
+    long pageNumber = OutcomePage.getPageNumber(sequence);
+    return !partialPages.containsKey(pageNumber) && storedPages.contains(pageNumber);
+  }
+
+  /** Returns the page that this decision filled, which the caller must store, or else null. */
+  OutcomePage.@Nullable Image putDecision(long sequence, Decision decision) {
+    long pageNumber = OutcomePage.getPageNumber(sequence);
+    OutcomePage page = partialPages.get(pageNumber);
+    if (page == null) {
+      check(
+          !storedPages.contains(pageNumber),
+          "Second decision: producerId=%d, sequence=%d",
+          producerId,
+          sequence);
+      page = new OutcomePage(pageNumber);
+      partialPages.put(pageNumber, page);
+    }
+    page.putDecision(sequence, decision);
+    if (!page.isFull()) {
+      return null;
+    }
+    partialPages.remove(pageNumber);
+    storedPages.add(Range.closedOpen(pageNumber, pageNumber + 1));
+    return page.createImage();
+  }
+
+  int getPartialPageCount() {
+    return partialPages.size();
+  }
+
+  long estimateOutcomeHeapBytes() {
+    long byteCount = 150L * storedPages.asRanges().size();
+    for (OutcomePage page : partialPages.values()) {
+      byteCount += page.estimateHeapBytes();
+    }
+    return byteCount;
+  }
+
+  Image createImage() {
+    LongArrayList runs = new LongArrayList();
+    for (Range<Long> range : storedPages.asRanges()) {
+      runs.addLong(range.lowerEndpoint());
+      runs.addLong(range.upperEndpoint());
+    }
+    List<OutcomePage.Image> pages = new ArrayList<>();
+    for (OutcomePage page : partialPages.values()) {
+      pages.add(page.createImage());
+    }
+    pages.sort(Comparator.comparingLong(OutcomePage.Image::pageNumber));
+    return new Image(producerId, epoch, principal, lastActivityMillis, runs.toLongArray(), pages);
+  }
+}

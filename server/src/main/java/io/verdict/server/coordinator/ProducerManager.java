@@ -1,0 +1,242 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.server.coordinator.StoreSchema.EpochId;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Issues, checks and closes epochs on the leader of their home shard. */
+final class ProducerManager {
+  /** Bounds the open requests in progress, and the outbox that they fill. */
+  private static final int MAX_PENDING_OPENS = 20_000;
+
+  private final ShardState state;
+  private final ShardStore store;
+  private final LeaderLog log;
+  private final EpochPropagator propagator;
+  private final CoordinatorConfig config;
+
+  /** The first request of each queue is between its read and its commit; the others wait. */
+  private final Map<OpenTarget, ArrayDeque<OpenRequest>> openQueues = new HashMap<>();
+
+  private int pendingOpenCount;
+  private long lastProducerId;
+
+  private record OpenRequest(Connection connection, OpenProducer message) {}
+
+  /** What open requests contend for: a transactional id, or without one their request id. */
+  private record OpenTarget(@Nullable String transactionalId, long requestId) {}
+
+  /** The epoch already issued to a request, and the latest one of its transactional id. */
+  private record StoredEpochs(@Nullable EpochId issued, @Nullable EpochId latest) {}
+
+  ProducerManager(
+      ShardState state,
+      ShardStore store,
+      LeaderLog log,
+      EpochPropagator propagator,
+      CoordinatorConfig config) {
+    this.state = state;
+    this.store = store;
+    this.log = log;
+    this.propagator = propagator;
+    this.config = config;
+    this.lastProducerId = state.getLastProducerId();
+  }
+
+  void openProducer(Connection connection, OpenProducer message) {
+    ErrorCode error = log.getAdmissionError();
+    if (error == ErrorCode.NONE
+        && Math.max(pendingOpenCount, state.getOutbox().getChangeCount()) >= MAX_PENDING_OPENS) {
+      error = ErrorCode.OVERLOADED;
+    }
+    if (error != ErrorCode.NONE) {
+      connection.send(createRefusal(message, error));
+      return;
+    }
+    pendingOpenCount++;
+    String transactionalId = message.transactionalId();
+    OpenTarget target =
+        new OpenTarget(transactionalId, transactionalId == null ? message.requestId() : 0);
+    ArrayDeque<OpenRequest> queue =
+        openQueues.computeIfAbsent(target, unused -> new ArrayDeque<>());
+    queue.add(new OpenRequest(connection, message));
+    if (queue.size() == 1) {
+      processOpenQueue(target, queue);
+    }
+  }
+
+  private void processOpenQueue(OpenTarget target, ArrayDeque<OpenRequest> queue) {
+    OpenRequest request = queue.getFirst();
+    String transactionalId = target.transactionalId();
+    store.runQuery(
+        schema ->
+            new StoredEpochs(
+                schema.getIssuedEpoch(transactionalId, request.message().requestId()),
+                transactionalId == null ? null : schema.getLatestEpoch(transactionalId)),
+        stored -> {
+          if (!log.isActive()) {
+            return;
+          }
+          decideOpen(request, stored);
+          log.runAfterCommit(
+              () -> {
+                queue.removeFirst();
+                if (queue.isEmpty()) {
+                  openQueues.remove(target);
+                } else {
+                  processOpenQueue(target, queue);
+                }
+              });
+        });
+  }
+
+  private void decideOpen(OpenRequest request, StoredEpochs stored) {
+    OpenProducer message = request.message();
+    EpochId issued = stored.issued();
+    EpochId latest = stored.latest();
+    if (issued != null) {
+      // A delayed duplicate must not get a second epoch, which would fence a later opener.
+      completeAfterPropagation(request, issued);
+      return;
+    }
+    ErrorCode error = getOpenError(message, latest);
+    if (error != ErrorCode.NONE) {
+      log.confirmLeadership(() -> completeOpen(request, createRefusal(message, error)));
+      return;
+    }
+    EpochId next =
+        latest != null
+            ? new EpochId(latest.producerId(), latest.epoch() + 1)
+            : allocateProducerId();
+    Peer peer = request.connection().getPeer();
+    String principal =
+        peer.node() == null
+            ? peer.principal()
+            : Objects.requireNonNullElse(message.delegatingPrincipal(), peer.principal());
+    log.appendEpochChange(
+        next.producerId(),
+        new StateRecord.OpenEpoch(
+            message.requestId(),
+            message.transactionalId(),
+            next.producerId(),
+            next.epoch(),
+            principal));
+    log.runAfterCommit(() -> completeAfterPropagation(request, next));
+  }
+
+  private ErrorCode getOpenError(OpenProducer message, @Nullable EpochId latest) {
+    EpochId expected = new EpochId(message.previousProducerId(), message.previousEpoch());
+    if (message.transactionalId() != null
+        && expected.producerId() >= 0
+        && !expected.equals(latest)) {
+      return ErrorCode.PRODUCER_FENCED;
+    }
+    boolean addsProducer = latest == null || state.getOpenEpoch(latest.producerId()) == null;
+    if ((addsProducer && state.getOpenEpochs().size() >= config.maxOpenProducers())
+        || (latest != null && latest.epoch() == Integer.MAX_VALUE)) {
+      return ErrorCode.LIMIT_EXCEEDED;
+    }
+    return ErrorCode.NONE;
+  }
+
+  private EpochId allocateProducerId() {
+    lastProducerId += state.getShardCount();
+    return new EpochId(lastProducerId, 0);
+  }
+
+  private void completeAfterPropagation(OpenRequest request, EpochId id) {
+    propagator.runAfterPropagation(
+        () ->
+            completeOpen(
+                request,
+                state.getOpenEpoch(id.producerId(), id.epoch()) == null
+                    ? createRefusal(request.message(), ErrorCode.PRODUCER_FENCED)
+                    : new OpenProducerResponse(
+                        request.message().requestId(),
+                        ErrorCode.NONE,
+                        id.producerId(),
+                        id.epoch(),
+                        state.getLogTimesMillis())));
+  }
+
+  private void completeOpen(OpenRequest request, OpenProducerResponse response) {
+    pendingOpenCount--;
+    request.connection().send(response);
+  }
+
+  void checkProducer(Connection connection, CheckProducer message) {
+    ErrorCode error = log.getResolutionError();
+    if (error == ErrorCode.NONE
+        && log.getWaitingTaskCount() + store.getPendingQueryCount()
+            >= config.maxPendingRequests()) {
+      error = ErrorCode.OVERLOADED;
+    }
+    if (error != ErrorCode.NONE) {
+      connection.send(createRefusal(message, error));
+    } else {
+      log.confirmLeadership(() -> reportProducer(connection, message));
+    }
+  }
+
+  private void reportProducer(Connection connection, CheckProducer message) {
+    long producerId = message.producerId();
+    ProducerEpoch epoch = state.getOpenEpoch(producerId, message.epoch());
+    if (epoch != null) {
+      sendIfPropagated(connection, message, ErrorCode.NONE, epoch.getPrincipal());
+    } else {
+      store.runQuery(
+          schema -> schema.getClosedEpoch(producerId, message.epoch()) != null,
+          closed -> {
+            if (log.isActive()) {
+              sendIfPropagated(
+                  connection,
+                  message,
+                  closed ? ErrorCode.PRODUCER_FENCED : ErrorCode.UNKNOWN_PRODUCER,
+                  "");
+            }
+          });
+    }
+  }
+
+  /** While a change is in the outbox, the other shards may disagree with this one. */
+  private void sendIfPropagated(
+      Connection connection, CheckProducer message, ErrorCode status, String principal) {
+    connection.send(
+        state.getOutbox().hasChange(message.producerId())
+            ? createRefusal(message, ErrorCode.NO_QUORUM)
+            : new ProducerStatus(
+                message.requestId(), message.producerId(), message.epoch(), status, principal));
+  }
+
+  void closeProducer(Connection connection, CloseProducer message) {
+    long producerId = message.producerId();
+    ProducerEpoch epoch = state.getOpenEpoch(producerId, message.epoch());
+    Peer peer = connection.getPeer();
+    if (epoch != null
+        && (peer.node() != null || peer.principal().equals(epoch.getPrincipal()))
+        && !log.hasUncommittedEpochChange(producerId)
+        && log.getResolutionError() == ErrorCode.NONE) {
+      log.appendEpochChange(producerId, new StateRecord.CloseEpoch(producerId, message.epoch()));
+    }
+  }
+
+  static OpenProducerResponse createRefusal(OpenProducer message, ErrorCode error) {
+    return new OpenProducerResponse(message.requestId(), error, -1, -1, new long[0]);
+  }
+
+  static ProducerStatus createRefusal(CheckProducer message, ErrorCode error) {
+    return new ProducerStatus(
+        message.requestId(), message.producerId(), message.epoch(), error, "");
+  }
+}

@@ -1,0 +1,235 @@
+package io.verdict.server.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A store with one RocksDB column family per table, so that expiry deletes whole files. RocksDB's
+ * own write-ahead log is off: the state log is replayed from the last flush.
+ */
+final class RocksDbStore implements KeyValueStore {
+  private final Path directory;
+  private final ColumnFamilyOptions tableOptions;
+  private final RocksDB database;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final NavigableMap<Long, ColumnFamilyHandle> tables = new ConcurrentSkipListMap<>();
+
+  /** Operations share it; releasing native handles excludes them. */
+  private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  @FunctionalInterface
+  private interface Operation<T> {
+    T run() throws RocksDBException;
+  }
+
+  RocksDbStore(Path directory, DBOptions databaseOptions, ColumnFamilyOptions tableOptions)
+      throws IOException {
+    this.directory = directory;
+    this.tableOptions = tableOptions;
+    createDurableDirectory(directory.toAbsolutePath());
+    try (Options options = new Options()) {
+      List<byte[]> names =
+          Files.exists(directory.resolve("CURRENT"))
+              ? RocksDB.listColumnFamilies(options, directory.toString())
+              : List.of();
+      if (names.isEmpty()) {
+        names = List.of(RocksDB.DEFAULT_COLUMN_FAMILY);
+      }
+      List<ColumnFamilyDescriptor> descriptors =
+          names.stream().map(name -> new ColumnFamilyDescriptor(name, tableOptions)).toList();
+      database = RocksDB.open(databaseOptions, directory.toString(), descriptors, handles);
+      for (int index = 0; index < names.size(); index++) {
+        if (!Arrays.equals(names.get(index), RocksDB.DEFAULT_COLUMN_FAMILY)) {
+          tables.put(Long.valueOf(new String(names.get(index), UTF_8)), handles.get(index));
+        }
+      }
+    } catch (RocksDBException e) {
+      throw new IOException(
+          "Cannot open the key-value store " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void createDurableDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDurableDirectory(parent);
+      Files.createDirectories(directory);
+      try (FileChannel channel = FileChannel.open(parent)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  @Override
+  public List<Long> getTableIds() {
+    return List.copyOf(tables.keySet());
+  }
+
+  @Override
+  public void putEntries(long tableId, List<Entry> entries) throws IOException {
+    runLocked(
+        handleLock.readLock(),
+        () -> {
+          ColumnFamilyHandle table = openTable(tableId);
+          try (WriteBatch batch = new WriteBatch()) {
+            for (Entry entry : entries) {
+              batch.put(table, entry.key(), entry.value());
+            }
+            database.write(writeOptions, batch);
+          }
+          return true;
+        });
+  }
+
+  private synchronized ColumnFamilyHandle openTable(long tableId) throws RocksDBException {
+    ColumnFamilyHandle table = tables.get(tableId);
+    if (table == null) {
+      table =
+          database.createColumnFamily(
+              new ColumnFamilyDescriptor(Long.toString(tableId).getBytes(UTF_8), tableOptions));
+      handles.add(table);
+      tables.put(tableId, table);
+    }
+    return table;
+  }
+
+  @Override
+  public List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) throws IOException {
+    return runLocked(
+        handleLock.readLock(),
+        () -> {
+          ColumnFamilyHandle table = tables.get(tableId);
+          // MultiGet reports a failed read as a missing key, so a corrupt block would free its
+          // keys.
+          List<byte @Nullable []> values = new ArrayList<>(keys.size());
+          for (byte[] key : keys) {
+            values.add(table == null ? null : database.get(table, key));
+          }
+          return values;
+        });
+  }
+
+  @Override
+  public List<Entry> scanEntries(long tableId, byte[] firstKey, int maxBytes) throws IOException {
+    return runLocked(
+        handleLock.readLock(),
+        () -> {
+          List<Entry> entries = new ArrayList<>();
+          ColumnFamilyHandle table = tables.get(tableId);
+          if (table == null) {
+            return entries;
+          }
+          try (ReadOptions options = new ReadOptions().setFillCache(false);
+              RocksIterator iterator = database.newIterator(table, options)) {
+            long byteCount = 0;
+            for (iterator.seek(firstKey);
+                iterator.isValid() && byteCount < maxBytes;
+                iterator.next()) {
+              Entry entry = new Entry(iterator.key(), iterator.value());
+              entries.add(entry);
+              byteCount += entry.key().length + entry.value().length;
+            }
+            iterator.status();
+          }
+          return entries;
+        });
+  }
+
+  @Override
+  public void sealTable(long tableId) throws IOException {
+    runLocked(
+        handleLock.readLock(),
+        () -> {
+          database.setOptions(
+              openTable(tableId),
+              MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(1).build());
+          return true;
+        });
+  }
+
+  @Override
+  public void dropTable(long tableId) throws IOException {
+    runLocked(
+        handleLock.writeLock(),
+        () -> {
+          ColumnFamilyHandle table = tables.remove(tableId);
+          if (table != null) {
+            database.dropColumnFamily(table);
+            handles.removeIf(handle -> handle == table);
+            table.close();
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void flushWrites() throws IOException {
+    runLocked(
+        handleLock.readLock(),
+        () -> {
+          try (FlushOptions options =
+              new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            for (ColumnFamilyHandle table : tables.values()) {
+              database.flush(options, table);
+            }
+          }
+          return true;
+        });
+  }
+
+  void close() {
+    handleLock.writeLock().lock();
+    try {
+      closed = true;
+      handles.forEach(ColumnFamilyHandle::close);
+      database.close();
+      writeOptions.close();
+    } finally {
+      handleLock.writeLock().unlock();
+    }
+  }
+
+  private <T> T runLocked(Lock lock, Operation<T> operation) throws IOException {
+    lock.lock();
+    try {
+      if (closed) {
+        throw new IOException("The key-value store " + directory + " is closed");
+      }
+      return operation.run();
+    } catch (RocksDBException e) {
+      throw new IOException("The key-value store " + directory + " failed: " + e.getMessage(), e);
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.verdict.server.coordinator;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+
+/**
+ * Opens the RocksDB stores of one node. They share one memory budget for write buffers, Bloom
+ * filters, indexes and data blocks.
+ */
+public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoCloseable {
+  /** Holds the Bloom filters of about 500 million keys, besides the write buffers. */
+  public static final long DEFAULT_MEMORY_BYTES = 1L << 30;
+
+  private static final long MAX_WRITE_BUFFER_BYTES = 32L << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  /** More sorted runs lower the write amplification, but each adds a probe to every lookup. */
+  private static final int SORTED_RUN_TARGET = 8;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Path directory;
+  private final Cache cache;
+  private final WriteBufferManager writeBuffers;
+  private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final CompactionOptionsUniversal compaction;
+  private final DBOptions databaseOptions;
+  private final ColumnFamilyOptions tableOptions;
+  private final List<RocksDbStore> stores = new ArrayList<>();
+  private boolean closed;
+
+  /** Keeps each shard's store in a subdirectory of {@code directory}. */
+  public RocksDbStoreFactory(Path directory, long memoryBytes) {
+    this.directory = directory;
+    cache = new LRUCache(memoryBytes, -1, false, 0.8);
+    writeBuffers = new WriteBufferManager(memoryBytes / 4, cache);
+    // Records are never overwritten, so there is no space amplification to compact away.
+    compaction =
+        new CompactionOptionsUniversal()
+            .setMaxSizeAmplificationPercent(Integer.MAX_VALUE)
+            .setSizeRatio(25)
+            .setMinMergeWidth(4);
+    databaseOptions =
+        new DBOptions()
+            .setCreateIfMissing(true)
+            .setWriteBufferManager(writeBuffers)
+            .setAllowConcurrentMemtableWrite(false)
+            .setMaxBackgroundJobs(4)
+            // Spreads writeback, which would otherwise delay the fsyncs of the node's WAL.
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            // The state log restores unflushed writes.
+            .setAvoidFlushDuringShutdown(true)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setStatsDumpPeriodSec(0)
+            .setKeepLogFileNum(2);
+    tableOptions =
+        new ColumnFamilyOptions()
+            .setWriteBufferSize(Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes / 16))
+            .setMaxWriteBufferNumber(4)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setCompactionOptionsUniversal(compaction)
+            .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
+            .setLevel0SlowdownWritesTrigger(6 * SORTED_RUN_TARGET)
+            .setLevel0StopWritesTrigger(8 * SORTED_RUN_TARGET)
+            .setTargetFileSizeBase(256L << 20)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setFilterPolicy(filter)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true)
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                    .setPinTopLevelIndexAndFilter(true));
+  }
+
+  @Override
+  public synchronized KeyValueStore openStore(int shard) throws IOException {
+    if (closed) {
+      throw new IOException("The key-value stores in " + directory + " are closed");
+    }
+    RocksDbStore store =
+        new RocksDbStore(directory.resolve("shard-" + shard), databaseOptions, tableOptions);
+    stores.add(store);
+    return store;
+  }
+
+  /** Closes every store without flushing it. Later calls to a store throw an IOException. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    stores.forEach(RocksDbStore::close);
+    tableOptions.close();
+    databaseOptions.close();
+    compaction.close();
+    filter.close();
+    writeBuffers.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,146 @@
+package io.verdict.server.coordinator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.raft.LogReader;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.raft.StateMachine;
+import io.verdict.server.runtime.LoopContext;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one shard of the state log. */
+final class Shard implements StateMachine {
+  /** After copying the store, a replica needs every entry since the copy began. */
+  private static final long RETENTION_DELAY_AFTER_COPY_NANOS = SECONDS.toNanos(300);
+
+  private final LoopContext context;
+  private final Replica replica;
+  private final ShardStore store;
+  private final CoordinatorConfig config;
+  private final Consumer<Replica> leadershipListener;
+  private ShardState state;
+  private @Nullable ShardLeader leader;
+  private long chunkReadCount;
+  private long retentionStartNanos;
+
+  Shard(
+      LoopContext context,
+      Replica replica,
+      int shardCount,
+      ShardStore store,
+      CoordinatorConfig config,
+      Consumer<Replica> leadershipListener) {
+    this.leadershipListener = leadershipListener;
+    this.context = context;
+    this.replica = replica;
+    this.store = store;
+    this.config = config;
+    this.state =
+        new ShardState(GroupIds.getShard(replica.getGroupId()), shardCount, store, new byte[0]);
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  @Nullable ShardLeader getLeader() {
+    return leader;
+  }
+
+  long getLogTimeMillis() {
+    return state.getLogTimeMillis();
+  }
+
+  void handleRequest(TransactionRequest request) {
+    if (leader != null) {
+      leader.transactions().handleRequest(request);
+      return;
+    }
+    // A decision is final, so any replica may serve it. Its absence here proves nothing.
+    TransactionId id = request.id();
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    Decision decision = epoch == null ? null : epoch.getHeapDecision(id.sequence());
+    if (decision != null) {
+      request.requester().sendDecision(id, decision, getLogTimeMillis());
+    } else {
+      request.requester().sendUndecided(id, ErrorCode.NOT_LEADER, getLogTimeMillis());
+    }
+  }
+
+  void onTick() {
+    store.submitBatchIfIdle();
+    if (leader != null) {
+      leader.onTick();
+    }
+    deleteOldSegments();
+  }
+
+  private void deleteOldSegments() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (chunkReadCount != store.getChunkReadCount()) {
+      chunkReadCount = store.getChunkReadCount();
+      retentionStartNanos = nowNanos + RETENTION_DELAY_AFTER_COPY_NANOS;
+    }
+    if (nowNanos < retentionStartNanos) {
+      return;
+    }
+    List<LogReader.Segment> segments = replica.getLog().getSegments();
+    long retainedBytes = 0;
+    for (int index = segments.size() - 1; index > 0; index--) {
+      retainedBytes += segments.get(index).sizeBytes();
+      if (retainedBytes >= config.logRetentionBytes()) {
+        replica.getLog().deleteSegmentsThrough(segments.get(index).baseIndex());
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void applyEntry(long index, long term, byte[] payload) {
+    if (leader != null && leader.log().getTerm() != term) {
+      onLeadershipLost();
+    }
+    state.applyEntry(index, StateLogEntry.decodePayload(payload));
+    if (leader != null) {
+      leader.onEntryApplied(index);
+    }
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return state.createSnapshot();
+  }
+
+  @Override
+  public void restoreSnapshot(long index, byte[] snapshot) {
+    onLeadershipLost();
+    state = new ShardState(state.getShard(), state.getShardCount(), store, snapshot);
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    onLeadershipLost();
+    leader = ShardLeader.startTerm(context, replica, state, store, config);
+    leader.propagator().advancePropagation();
+    leadershipListener.accept(replica);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leader != null) {
+      leader.log().endTerm();
+      leader = null;
+    }
+  }
+
+  @Override
+  public ExternalState getExternalState() {
+    return store;
+  }
+}

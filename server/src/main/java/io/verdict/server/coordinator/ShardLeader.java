@@ -1,0 +1,43 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.server.raft.Replica;
+import io.verdict.server.runtime.LoopContext;
+
+/** The unreplicated state of one term of leadership. It is discarded when the term ends. */
+record ShardLeader(
+    LeaderLog log,
+    TransactionManager transactions,
+    KeyManager keys,
+    ProducerManager producers,
+    EpochPropagator propagator,
+    EpochEvictor evictor) {
+
+  static ShardLeader startTerm(
+      LoopContext context,
+      Replica replica,
+      ShardState state,
+      ShardStore store,
+      CoordinatorConfig config) {
+    LeaderLog log = new LeaderLog(replica, context.loop(), config, state.getLogTimeMillis());
+    KeyManager keys = new KeyManager(state, store, log, config);
+    EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
+    return new ShardLeader(
+        log,
+        new TransactionManager(state, store, log, keys, context.cluster(), config),
+        keys,
+        new ProducerManager(state, store, log, propagator, config),
+        propagator,
+        new EpochEvictor(state, log, context.cluster(), context.loop(), config));
+  }
+
+  void onEntryApplied(long index) {
+    log.onEntryApplied(index);
+    propagator.advancePropagation();
+  }
+
+  void onTick() {
+    log.onTick();
+    propagator.advancePropagation();
+    evictor.onTick();
+  }
+}

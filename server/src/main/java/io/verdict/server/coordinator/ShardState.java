@@ -1,0 +1,242 @@
+package io.verdict.server.coordinator;
+
+import static io.verdict.protocol.InvariantViolation.check;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's committed state that is on the heap. Only {@link #applyEntry} changes it,
+ * in the same way on every replica.
+ */
+final class ShardState {
+  /** The decision of every transaction that was undecided when its epoch closed. */
+  static final Decision FENCED = new Decision(AbortReason.FENCED, null, 0);
+
+  private static final VersionedCodec<Image> CODEC = new VersionedCodec<>(Image.class, 1);
+
+  private final int shard;
+  private final int shardCount;
+  private final ShardStore store;
+  private final Long2ObjectHashMap<ProducerEpoch> openEpochs = new Long2ObjectHashMap<>();
+  private final EpochOutbox outbox;
+  private final long[] importedNumbers;
+  private final long[] logTimesMillis;
+  private long lastEntryIndex;
+  private long keyHorizonMillis;
+  private long handleHorizonMillis;
+  private long lastProducerId;
+
+  /**
+   * A snapshot.
+   *
+   * @param logTimesMillis this shard's log time, and a past log time of each other shard
+   * @param importedNumbers the number of the last epoch change applied from each other shard
+   */
+  record Image(
+      long lastEntryIndex,
+      long[] logTimesMillis,
+      long keyHorizonMillis,
+      long handleHorizonMillis,
+      long lastProducerId,
+      long[] importedNumbers,
+      EpochOutbox.Image outbox,
+      List<ProducerEpoch.Image> openEpochs) {}
+
+  /** Restores {@code snapshot}, which is empty for the initial state. */
+  ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
+    this.shard = shard;
+    this.shardCount = shardCount;
+    this.store = store;
+    Image image =
+        snapshot.length > 0
+            ? CODEC.decode(snapshot)
+            : new Image(
+                0,
+                new long[shardCount],
+                0,
+                0,
+                shard,
+                new long[shardCount],
+                new EpochOutbox.Image(0, List.of()),
+                List.of());
+    lastEntryIndex = image.lastEntryIndex();
+    logTimesMillis = image.logTimesMillis();
+    keyHorizonMillis = image.keyHorizonMillis();
+    handleHorizonMillis = image.handleHorizonMillis();
+    lastProducerId = image.lastProducerId();
+    importedNumbers = image.importedNumbers();
+    outbox = new EpochOutbox(image.outbox());
+    for (ProducerEpoch.Image epoch : image.openEpochs()) {
+      openEpochs.put(epoch.producerId(), new ProducerEpoch(epoch));
+    }
+    store.checkComplete(lastEntryIndex);
+    store.setApplied(lastEntryIndex, keyHorizonMillis);
+  }
+
+  byte[] createSnapshot() {
+    List<ProducerEpoch.Image> epochs = new ArrayList<>(openEpochs.size());
+    for (ProducerEpoch epoch : openEpochs.values()) {
+      epochs.add(epoch.createImage());
+    }
+    return CODEC.encode(
+        new Image(
+            lastEntryIndex,
+            logTimesMillis,
+            keyHorizonMillis,
+            handleHorizonMillis,
+            lastProducerId,
+            importedNumbers,
+            outbox.createImage(),
+            epochs));
+  }
+
+  void applyEntry(long index, StateLogEntry entry) {
+    check(entry.logTimeMillis() >= getLogTimeMillis(), "Log time decreases at index %d", index);
+    lastEntryIndex = index;
+    logTimesMillis[shard] = entry.logTimeMillis();
+    keyHorizonMillis = Math.max(keyHorizonMillis, entry.keyHorizonMillis());
+    handleHorizonMillis = Math.max(handleHorizonMillis, entry.handleHorizonMillis());
+    for (StateRecord record : entry.records()) {
+      applyRecord(index, record);
+    }
+    store.setApplied(index, keyHorizonMillis);
+  }
+
+  private void applyRecord(long index, StateRecord record) {
+    if (record instanceof StateRecord.Commit commit) {
+      applyDecision(commit.transactionId(), new Decision(null, null, index));
+      String key = commit.idempotencyKey();
+      if (key != null) {
+        store.putExpiringKey(
+            key, new KeyRecord.Committed(commit.transactionId(), index, false), getLogTimeMillis());
+      }
+    } else if (record instanceof StateRecord.Abort abort) {
+      applyDecision(abort.transactionId(), new Decision(abort.reason(), abort.keyWinner(), index));
+    } else if (record instanceof StateRecord.CloseKey close) {
+      store.putPermanentKey(close.key(), new KeyRecord.Closed(close.handleHorizonMillis(), index));
+    } else if (record instanceof StateRecord.RetainKey retain) {
+      store.putPermanentKey(
+          retain.key(), new KeyRecord.Committed(retain.winner(), retain.winnerLogIndex(), true));
+    } else if (record instanceof StateRecord.OpenEpoch open) {
+      lastProducerId = Math.max(lastProducerId, open.producerId());
+      store.queueWrite(schema -> schema.putIssuedEpoch(open));
+      applyEpochChange(new EpochChange(open.producerId(), open.epoch(), open.principal()));
+    } else if (record instanceof StateRecord.CloseEpoch close) {
+      applyEpochChange(new EpochChange(close.producerId(), close.epoch(), null));
+    } else if (record instanceof StateRecord.ImportEpochChange imported) {
+      importedNumbers[imported.homeShard()]++;
+      applyEpochChange(imported.change());
+    } else if (record instanceof StateRecord.CompletePropagation propagation) {
+      outbox.removeChangesThrough(propagation.lastNumber());
+      Arrays.setAll(
+          logTimesMillis,
+          other -> Math.max(logTimesMillis[other], propagation.logTimesMillis()[other]));
+    } else if (record instanceof StateRecord.RenewProducer renew) {
+      ProducerEpoch epoch = openEpochs.get(renew.producerId());
+      if (epoch != null) {
+        epoch.recordActivity(getLogTimeMillis());
+      }
+    } else {
+      throw new InvariantViolation("Unhandled state record: " + record);
+    }
+  }
+
+  private void applyDecision(TransactionId id, Decision decision) {
+    ProducerEpoch epoch = getOpenEpoch(id.producerId(), id.epoch());
+    if (epoch == null) {
+      throw new InvariantViolation("Decision outside an open epoch: " + id + ", " + decision);
+    }
+    epoch.recordActivity(getLogTimeMillis());
+    OutcomePage.Image fullPage = epoch.putDecision(id.sequence(), decision);
+    if (fullPage != null) {
+      store.queueWrite(schema -> schema.putPage(id.producerId(), id.epoch(), fullPage));
+    }
+  }
+
+  private void applyEpochChange(EpochChange change) {
+    long producerId = change.producerId();
+    String principal = change.principal();
+    if (principal == null && getOpenEpoch(producerId, change.epoch()) == null) {
+      return;
+    }
+    ProducerEpoch previous = openEpochs.remove(producerId);
+    if (previous != null) {
+      check(
+          principal == null || previous.getEpoch() < change.epoch(),
+          "Epoch does not increase: producerId=%d, epoch=%d",
+          producerId,
+          change.epoch());
+      ProducerEpoch.Image image = previous.createImage();
+      store.queueWrite(schema -> schema.putClosedEpoch(image));
+    }
+    if (principal != null) {
+      openEpochs.put(
+          producerId, new ProducerEpoch(producerId, change.epoch(), principal, getLogTimeMillis()));
+    }
+    if (isHomeShard(producerId)) {
+      outbox.addChange(change);
+    }
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
+
+  boolean isHomeShard(long producerId) {
+    return Shards.getHomeShard(producerId, shardCount) == shard;
+  }
+
+  /** Returns the producer's open epoch, whichever it is, or null. */
+  @Nullable ProducerEpoch getOpenEpoch(long producerId) {
+    return openEpochs.get(producerId);
+  }
+
+  /** Returns null if the epoch is closed or was never opened. */
+  @Nullable ProducerEpoch getOpenEpoch(long producerId, int epoch) {
+    ProducerEpoch openEpoch = openEpochs.get(producerId);
+    return openEpoch != null && openEpoch.getEpoch() == epoch ? openEpoch : null;
+  }
+
+  Collection<ProducerEpoch> getOpenEpochs() {
+    return openEpochs.values();
+  }
+
+  EpochOutbox getOutbox() {
+    return outbox;
+  }
+
+  long getImportedNumber(int homeShard) {
+    return importedNumbers[homeShard];
+  }
+
+  long getLastProducerId() {
+    return lastProducerId;
+  }
+
+  long getLogTimeMillis() {
+    return logTimesMillis[shard];
+  }
+
+  long[] getLogTimesMillis() {
+    return logTimesMillis.clone();
+  }
+
+  long getHandleHorizonMillis() {
+    return handleHorizonMillis;
+  }
+}

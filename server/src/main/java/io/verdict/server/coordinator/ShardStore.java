@@ -1,0 +1,295 @@
+package io.verdict.server.coordinator;
+
+import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.raft.StateMachine;
+import io.verdict.server.runtime.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop's access to a shard's store. Operations go to a worker in batches, which run and
+ * complete in order, each with its writes first. So a read sees every write queued before it.
+ *
+ * <p>Flushes and catch-up scans run on a second worker, where they delay no key lookup.
+ */
+final class ShardStore implements StateMachine.ExternalState {
+  private static final int MAX_BATCH_OPERATIONS = 4_096;
+  private static final int MAX_PENDING_WRITES = 250_000;
+
+  private static final VersionedCodec<Cursor> CURSOR_CODEC = new VersionedCodec<>(Cursor.class, 1);
+  private static final VersionedCodec<ChunkData> CHUNK_CODEC =
+      new VersionedCodec<>(ChunkData.class, 1);
+
+  private final int shard;
+  private final EventLoop loop;
+  private final Worker worker;
+  private final Worker maintenanceWorker;
+  private final long keyGenerationMillis;
+  private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
+
+  /** Set by the worker's first task. */
+  private volatile @Nullable OpenStore openStore;
+
+  private Batch batch = new Batch();
+  private boolean submitScheduled;
+  private int pendingWriteCount;
+  private int pendingQueryCount;
+  private long appliedIndex;
+  private long keyHorizonMillis;
+  private long chunkReadCount;
+
+  /** A read that runs on the worker. */
+  @FunctionalInterface
+  interface Query<T> {
+    T readValue(StoreSchema schema) throws IOException;
+  }
+
+  /** The position of a copy that began when the source had applied {@code startIndex}. */
+  record Cursor(long startIndex, long tableId, byte[] firstKey) {}
+
+  /** Copied records. {@code completeIndex} is 0 in all but the last chunk. */
+  record ChunkData(long tableId, List<KeyValueStore.Entry> entries, long completeIndex) {}
+
+  private record OpenStore(KeyValueStore tables, StoreSchema schema) {}
+
+  private static final class Batch {
+    final List<Consumer<StoreSchema>> writes = new ArrayList<>();
+    final List<String> keys = new ArrayList<>();
+    final List<Consumer<@Nullable KeyRecord>> keyCallbacks = new ArrayList<>();
+    final List<Query<Runnable>> queries = new ArrayList<>();
+    final List<Runnable> completionTasks = new ArrayList<>();
+
+    int getOperationCount() {
+      return writes.size() + keys.size() + queries.size();
+    }
+  }
+
+  ShardStore(
+      int shard,
+      EventLoop loop,
+      Worker.Factory workers,
+      KeyValueStore.Factory stores,
+      CoordinatorConfig config) {
+    this.shard = shard;
+    this.loop = loop;
+    this.worker = workers.createWorker("shard-" + shard + "-store");
+    this.maintenanceWorker = workers.createWorker("shard-" + shard + "-maintenance");
+    this.keyGenerationMillis = config.getKeyGenerationMillis();
+    worker.submit(
+        () -> {
+          KeyValueStore tables = stores.openStore(shard);
+          openStore = new OpenStore(tables, new StoreSchema(tables));
+        });
+  }
+
+  /** Declares that the writes of all entries up to {@code index} are queued. */
+  void setApplied(long index, long keyHorizonMillis) {
+    this.appliedIndex = index;
+    this.keyHorizonMillis = keyHorizonMillis;
+  }
+
+  /** Halts the node if the store lacks entries, since it would report committed keys as unused. */
+  void checkComplete(long snapshotIndex) {
+    submitBatch();
+    worker.submit(
+        () -> {
+          long completeIndex = getSchema().getCompleteIndex();
+          if (completeIndex < snapshotIndex) {
+            throw new IOException(
+                ("The store of shard %d ends at log index %d, before its snapshot at %d; move this node's"
+                        + " data directory aside so that it rejoins as a new member")
+                    .formatted(shard, completeIndex, snapshotIndex));
+          }
+        });
+  }
+
+  void putExpiringKey(String key, KeyRecord record, long logTimeMillis) {
+    long tableId = (logTimeMillis / keyGenerationMillis + 1) * keyGenerationMillis;
+    queueWrite(schema -> schema.putKey(tableId, key, record));
+  }
+
+  void putPermanentKey(String key, KeyRecord record) {
+    queueWrite(schema -> schema.putKey(StoreSchema.PERMANENT_TABLE_ID, key, record));
+  }
+
+  /** Queues a write. Nobody waits for it, so it leaves with the next read, tick or full batch. */
+  void queueWrite(Consumer<StoreSchema> write) {
+    batch.writes.add(write);
+    pendingWriteCount++;
+    if (batch.getOperationCount() >= MAX_BATCH_OPERATIONS) {
+      submitBatch();
+    }
+  }
+
+  void readKey(String key, Consumer<@Nullable KeyRecord> callback) {
+    batch.keys.add(key);
+    batch.keyCallbacks.add(callback);
+    scheduleSubmit();
+  }
+
+  <T> void runQuery(Query<T> query, Consumer<T> callback) {
+    batch.queries.add(
+        schema -> {
+          T value = query.readValue(schema);
+          return () -> callback.accept(value);
+        });
+    pendingQueryCount++;
+    scheduleSubmit();
+  }
+
+  /** Runs {@code task} once every read that may miss the writes queued so far has been answered. */
+  void runAfterSubmittedReads(Runnable task) {
+    if (submittedBatches.isEmpty()) {
+      task.run();
+    } else {
+      submittedBatches.getLast().completionTasks.add(task);
+    }
+  }
+
+  int getPendingQueryCount() {
+    return pendingQueryCount;
+  }
+
+  long getChunkReadCount() {
+    return chunkReadCount;
+  }
+
+  public boolean isBacklogged() {
+    return pendingWriteCount >= MAX_PENDING_WRITES;
+  }
+
+  /** Submits the queued operations. An empty batch still drops the expired keys. */
+  void submitBatch() {
+    Batch submitted = batch;
+    long horizonMillis = keyHorizonMillis;
+    batch = new Batch();
+    submittedBatches.add(submitted);
+    worker.submit(() -> executeBatch(submitted, horizonMillis));
+  }
+
+  /** Submits the queued operations, unless the worker is busy. */
+  void submitBatchIfIdle() {
+    if (submittedBatches.isEmpty()) {
+      submitBatch();
+    }
+  }
+
+  private void scheduleSubmit() {
+    if (batch.getOperationCount() >= MAX_BATCH_OPERATIONS) {
+      submitBatch();
+    } else if (!submitScheduled) {
+      submitScheduled = true;
+      loop.runBeforeFlush(
+          () -> {
+            submitScheduled = false;
+            submitBatch();
+          });
+    }
+  }
+
+  private void executeBatch(Batch submitted, long horizonMillis) throws IOException {
+    StoreSchema schema = getSchema();
+    for (Consumer<StoreSchema> write : submitted.writes) {
+      write.accept(schema);
+    }
+    schema.completeWrites(horizonMillis);
+    @Nullable KeyRecord[] keyRecords = schema.getKeys(submitted.keys);
+    List<Runnable> queryCallbacks = new ArrayList<>(submitted.queries.size());
+    for (Query<Runnable> query : submitted.queries) {
+      queryCallbacks.add(query.readValue(schema));
+    }
+    schema.clearReadCache();
+    loop.execute(() -> completeBatch(submitted, keyRecords, queryCallbacks));
+  }
+
+  private void completeBatch(
+      Batch submitted, @Nullable KeyRecord[] keyRecords, List<Runnable> queryCallbacks) {
+    pendingWriteCount -= submitted.writes.size();
+    pendingQueryCount -= submitted.queries.size();
+    for (int index = 0; index < keyRecords.length; index++) {
+      submitted.keyCallbacks.get(index).accept(keyRecords[index]);
+    }
+    queryCallbacks.forEach(Runnable::run);
+    check(submittedBatches.remove() == submitted, "Store batches completed out of order");
+    submitted.completionTasks.forEach(Runnable::run);
+  }
+
+  @Override
+  public void flush(Runnable onDurable) {
+    long index = appliedIndex;
+    submitBatch();
+    worker.submit(
+        () -> {
+          getSchema().advanceCompleteIndex(index);
+          maintenanceWorker.submit(
+              () -> {
+                getTables().flushWrites();
+                loop.execute(onDurable);
+              });
+        });
+  }
+
+  @Override
+  public void readChunk(byte[] cursor, int maxBytes, Consumer<StateMachine.Chunk> callback) {
+    Cursor position =
+        cursor.length == 0
+            ? new Cursor(appliedIndex, 0, StoreSchema.getFirstSharedKey())
+            : CURSOR_CODEC.decode(cursor);
+    chunkReadCount++;
+    submitBatch();
+    worker.submit(
+        () ->
+            maintenanceWorker.submit(
+                () -> {
+                  StateMachine.Chunk chunk = scanChunk(position, maxBytes);
+                  loop.execute(() -> callback.accept(chunk));
+                }));
+  }
+
+  private StateMachine.Chunk scanChunk(Cursor cursor, int maxBytes) throws IOException {
+    for (long tableId : getTables().getTableIds()) {
+      if (tableId < cursor.tableId()) {
+        continue;
+      }
+      byte[] firstKey =
+          tableId == cursor.tableId() ? cursor.firstKey() : StoreSchema.getFirstSharedKey();
+      List<KeyValueStore.Entry> entries = getTables().scanEntries(tableId, firstKey, maxBytes);
+      if (!entries.isEmpty()) {
+        byte[] lastKey = entries.get(entries.size() - 1).key();
+        Cursor next =
+            new Cursor(cursor.startIndex(), tableId, Arrays.copyOf(lastKey, lastKey.length + 1));
+        return new StateMachine.Chunk(
+            CHUNK_CODEC.encode(new ChunkData(tableId, entries, 0)), CURSOR_CODEC.encode(next));
+      }
+    }
+    ChunkData last = new ChunkData(StoreSchema.PERMANENT_TABLE_ID, List.of(), cursor.startIndex());
+    return new StateMachine.Chunk(CHUNK_CODEC.encode(last), null);
+  }
+
+  @Override
+  public void writeChunk(byte[] data, Runnable onWritten) {
+    worker.submit(
+        () -> {
+          ChunkData chunk = CHUNK_CODEC.decode(data);
+          getTables().putEntries(chunk.tableId(), chunk.entries());
+          getSchema().advanceCompleteIndex(chunk.completeIndex());
+          loop.execute(onWritten);
+        });
+  }
+
+  private StoreSchema getSchema() {
+    return requireNonNull(openStore).schema();
+  }
+
+  private KeyValueStore getTables() {
+    return requireNonNull(openStore).tables();
+  }
+}

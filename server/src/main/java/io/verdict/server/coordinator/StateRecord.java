@@ -1,0 +1,60 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.TransactionId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to a shard. The leader validates it against every earlier record, including
+ * uncommitted ones, so applying it is unconditional and never reads the key-value store.
+ */
+public sealed interface StateRecord {
+  /** Commits an undecided transaction of an open epoch, and its unused key if it has one. */
+  @Tag(1)
+  record Commit(TransactionId transactionId, @Nullable String idempotencyKey)
+      implements StateRecord {}
+
+  /** Aborts an undecided transaction of an open epoch. */
+  @Tag(2)
+  record Abort(TransactionId transactionId, AbortReason reason, @Nullable TransactionId keyWinner)
+      implements StateRecord {}
+
+  /** Closes an unused key permanently. */
+  @Tag(3)
+  record CloseKey(String key, long handleHorizonMillis) implements StateRecord {}
+
+  /** Exempts a committed key from expiry, because a key handle was resolved to it. */
+  @Tag(4)
+  record RetainKey(String key, TransactionId winner, long winnerLogIndex) implements StateRecord {}
+
+  /** Issues an epoch on its home shard, and closes the producer's previous one. */
+  @Tag(5)
+  record OpenEpoch(
+      long requestId,
+      @Nullable String transactionalId,
+      long producerId,
+      int epoch,
+      String principal)
+      implements StateRecord {}
+
+  /**
+   * Closes an epoch if it is open, which aborts its undecided transactions on this shard. The home
+   * shard also propagates it.
+   */
+  @Tag(6)
+  record CloseEpoch(long producerId, int epoch) implements StateRecord {}
+
+  /** Applies the next epoch change of another shard. */
+  @Tag(7)
+  record ImportEpochChange(int homeShard, EpochChange change) implements StateRecord {}
+
+  /** Notes that every shard has committed this shard's epoch changes up to {@code lastNumber}. */
+  @Tag(8)
+  record CompletePropagation(long lastNumber, long[] logTimesMillis) implements StateRecord {}
+
+  /** Restarts a producer's idle timeout. */
+  @Tag(9)
+  record RenewProducer(long producerId) implements StateRecord {}
+}

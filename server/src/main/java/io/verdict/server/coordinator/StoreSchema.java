@@ -1,0 +1,263 @@
+package io.verdict.server.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of a shard's records in its {@link KeyValueStore}. It is confined to a worker.
+ *
+ * <p>Except for the complete index, a record never changes once written, so replaying entries and
+ * merging another replica's records are safe in any order. A committed key is in the table of its
+ * generation, whose id is the log time at which the generation ends. All else is permanent.
+ */
+final class StoreSchema {
+  static final long PERMANENT_TABLE_ID = Long.MAX_VALUE;
+
+  /** With 128 bits of SHA-256, 10 billion keys collide with a probability below 2^-62. */
+  private static final int DIGEST_BYTES = 16;
+
+  // The first byte of a store key.
+  private static final byte COMPLETE_INDEX = 0;
+  private static final byte IDEMPOTENCY_KEY = 1;
+  private static final byte OUTCOME_PAGE = 2;
+  private static final byte CLOSED_EPOCH = 3;
+  private static final byte OPEN_REQUEST = 4;
+  private static final byte NAMED_EPOCH = 5;
+
+  private static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
+  private static final VersionedCodec<OutcomePage.Image> PAGE_CODEC =
+      new VersionedCodec<>(OutcomePage.Image.class, 1);
+  private static final VersionedCodec<ProducerEpoch.Image> EPOCH_CODEC =
+      new VersionedCodec<>(ProducerEpoch.Image.class, 1);
+  private static final VersionedCodec<EpochId> EPOCH_ID_CODEC =
+      new VersionedCodec<>(EpochId.class, 1);
+
+  private final KeyValueStore store;
+  private final Map<Long, List<KeyValueStore.Entry>> writesByTable = new TreeMap<>();
+
+  // Resent requests ask for the same pages, which are decoded once per batch.
+  private final Map<ByteBuffer, OutcomePage> cachedPages = new HashMap<>();
+  private final Map<EpochId, ProducerEpoch> cachedEpochs = new HashMap<>();
+
+  private long latestGenerationId;
+
+  /** Names an epoch. */
+  record EpochId(long producerId, int epoch) {}
+
+  StoreSchema(KeyValueStore store) {
+    this.store = store;
+  }
+
+  void putKey(long tableId, String key, KeyRecord record) {
+    bufferWrite(
+        tableId, createDigestKey(IDEMPOTENCY_KEY, key, 0).array(), KEY_CODEC.encode(record));
+  }
+
+  void putPage(long producerId, int epoch, OutcomePage.Image page) {
+    bufferWrite(
+        PERMANENT_TABLE_ID,
+        createPageKey(producerId, epoch, page.pageNumber()),
+        PAGE_CODEC.encode(page));
+  }
+
+  void putClosedEpoch(ProducerEpoch.Image image) {
+    bufferWrite(
+        PERMANENT_TABLE_ID,
+        createEpochKey(image.producerId(), image.epoch()),
+        EPOCH_CODEC.encode(image));
+  }
+
+  void putIssuedEpoch(StateRecord.OpenEpoch open) {
+    byte[] value = EPOCH_ID_CODEC.encode(new EpochId(open.producerId(), open.epoch()));
+    String transactionalId = open.transactionalId();
+    bufferWrite(PERMANENT_TABLE_ID, createRequestKey(transactionalId, open.requestId()), value);
+    if (transactionalId != null) {
+      // The complement sorts the latest epoch first.
+      ByteBuffer key = createDigestKey(NAMED_EPOCH, transactionalId, Integer.BYTES);
+      bufferWrite(PERMANENT_TABLE_ID, key.putInt(~open.epoch()).array(), value);
+    }
+  }
+
+  /**
+   * Writes the buffered records, and drops the generations that end by {@code keyHorizonMillis}.
+   */
+  void completeWrites(long keyHorizonMillis) throws IOException {
+    long previousGenerationId = latestGenerationId;
+    for (Map.Entry<Long, List<KeyValueStore.Entry>> writes : writesByTable.entrySet()) {
+      long tableId = writes.getKey();
+      store.putEntries(tableId, writes.getValue());
+      if (tableId != PERMANENT_TABLE_ID) {
+        latestGenerationId = Math.max(latestGenerationId, tableId);
+      }
+    }
+    writesByTable.clear();
+    for (long tableId : store.getTableIds()) {
+      if (tableId <= keyHorizonMillis) {
+        store.dropTable(tableId);
+      } else if (latestGenerationId > previousGenerationId && tableId < latestGenerationId) {
+        store.sealTable(tableId);
+      }
+    }
+  }
+
+  /** Returns each key's record, or null. A permanent record precedes those of the generations. */
+  @Nullable KeyRecord[] getKeys(List<String> keys) throws IOException {
+    @Nullable KeyRecord[] records = new KeyRecord[keys.size()];
+    if (keys.isEmpty()) {
+      return records;
+    }
+    List<byte[]> storeKeys = new ArrayList<>(keys.size());
+    for (String key : keys) {
+      storeKeys.add(createDigestKey(IDEMPOTENCY_KEY, key, 0).array());
+    }
+    for (long tableId : store.getTableIds()) {
+      List<byte @Nullable []> values = store.getValues(tableId, storeKeys);
+      for (int index = 0; index < records.length; index++) {
+        byte[] value = values.get(index);
+        if (value != null) {
+          records[index] = KEY_CODEC.decode(value);
+        }
+      }
+    }
+    return records;
+  }
+
+  /** Returns the decision of a transaction whose page is known to be stored. */
+  Decision getStoredDecision(TransactionId id) throws IOException {
+    byte[] key =
+        createPageKey(id.producerId(), id.epoch(), OutcomePage.getPageNumber(id.sequence()));
+    OutcomePage page = cachedPages.get(ByteBuffer.wrap(key));
+    if (page == null) {
+      byte[] value = getPermanentValue(key);
+      if (value == null) {
+        throw new InvariantViolation("The store has lost the outcome page of " + id);
+      }
+      page = new OutcomePage(PAGE_CODEC.decode(value));
+      cachedPages.put(ByteBuffer.wrap(key), page);
+    }
+    return requireNonNull(page.getDecision(id.sequence()));
+  }
+
+  /** Returns the decision of a transaction of a closed epoch, if such an epoch closed. */
+  Optional<Decision> getClosedEpochDecision(TransactionId id) throws IOException {
+    ProducerEpoch epoch = getClosedEpoch(id.producerId(), id.epoch());
+    if (epoch == null) {
+      return Optional.empty();
+    }
+    if (epoch.isStored(id.sequence())) {
+      return Optional.of(getStoredDecision(id));
+    }
+    Decision decision = epoch.getHeapDecision(id.sequence());
+    return Optional.of(decision != null ? decision : ShardState.FENCED);
+  }
+
+  @Nullable ProducerEpoch getClosedEpoch(long producerId, int epoch) throws IOException {
+    EpochId epochId = new EpochId(producerId, epoch);
+    ProducerEpoch closedEpoch = cachedEpochs.get(epochId);
+    if (closedEpoch == null) {
+      byte[] value = getPermanentValue(createEpochKey(producerId, epoch));
+      if (value != null) {
+        closedEpoch = new ProducerEpoch(EPOCH_CODEC.decode(value));
+        cachedEpochs.put(epochId, closedEpoch);
+      }
+    }
+    return closedEpoch;
+  }
+
+  /** Returns the epoch that was issued to an open request, or null. */
+  @Nullable EpochId getIssuedEpoch(@Nullable String transactionalId, long requestId)
+      throws IOException {
+    byte[] value = getPermanentValue(createRequestKey(transactionalId, requestId));
+    return value == null ? null : EPOCH_ID_CODEC.decode(value);
+  }
+
+  @Nullable EpochId getLatestEpoch(String transactionalId) throws IOException {
+    byte[] prefix = createDigestKey(NAMED_EPOCH, transactionalId, 0).array();
+    for (KeyValueStore.Entry entry : store.scanEntries(PERMANENT_TABLE_ID, prefix, 1)) {
+      if (Arrays.equals(Arrays.copyOf(entry.key(), prefix.length), prefix)) {
+        return EPOCH_ID_CODEC.decode(entry.value());
+      }
+    }
+    return null;
+  }
+
+  void clearReadCache() {
+    cachedPages.clear();
+    cachedEpochs.clear();
+  }
+
+  /** Returns a log index up to which the store holds the effects of every entry. */
+  long getCompleteIndex() throws IOException {
+    byte[] value = getPermanentValue(new byte[] {COMPLETE_INDEX});
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  void advanceCompleteIndex(long index) throws IOException {
+    if (index > getCompleteIndex()) {
+      byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+      store.putEntries(
+          PERMANENT_TABLE_ID, List.of(new KeyValueStore.Entry(new byte[] {COMPLETE_INDEX}, value)));
+    }
+  }
+
+  /** Returns the lowest key that is copied to other replicas, which excludes the complete index. */
+  static byte[] getFirstSharedKey() {
+    return new byte[] {COMPLETE_INDEX + 1};
+  }
+
+  private void bufferWrite(long tableId, byte[] key, byte[] value) {
+    writesByTable
+        .computeIfAbsent(tableId, unused -> new ArrayList<>())
+        .add(new KeyValueStore.Entry(key, value));
+  }
+
+  private byte @Nullable [] getPermanentValue(byte[] key) throws IOException {
+    return store.getValues(PERMANENT_TABLE_ID, List.of(key)).get(0);
+  }
+
+  private static byte[] createPageKey(long producerId, int epoch, long pageNumber) {
+    return ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES + Long.BYTES)
+        .put(OUTCOME_PAGE)
+        .putLong(producerId)
+        .putInt(epoch)
+        .putLong(pageNumber)
+        .array();
+  }
+
+  private static byte[] createEpochKey(long producerId, int epoch) {
+    return ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES)
+        .put(CLOSED_EPOCH)
+        .putLong(producerId)
+        .putInt(epoch)
+        .array();
+  }
+
+  private static byte[] createRequestKey(@Nullable String transactionalId, long requestId) {
+    String name = Objects.requireNonNullElse(transactionalId, "");
+    return createDigestKey(OPEN_REQUEST, name, Long.BYTES).putLong(requestId).array();
+  }
+
+  private static ByteBuffer createDigestKey(byte type, String text, int suffixBytes) {
+    byte[] digest = Hashing.sha256().hashBytes(text.getBytes(UTF_8)).asBytes();
+    return ByteBuffer.allocate(1 + DIGEST_BYTES + suffixBytes)
+        .put(type)
+        .put(digest, 0, DIGEST_BYTES);
+  }
+}

@@ -1,0 +1,279 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides transactions on a shard's leader. The first commit or abort request for an undecided
+ * transaction determines its record; later requests wait for that record and get its decision.
+ */
+final class TransactionManager {
+  /** An epoch with more scattered undecided sequences is closed, which frees its pages. */
+  static final int MAX_PARTIAL_PAGES_PER_EPOCH = 1_024;
+
+  private final ShardState state;
+  private final ShardStore store;
+  private final LeaderLog log;
+  private final KeyManager keys;
+  private final ClusterView cluster;
+  private final int maxPendingRequests;
+  private final Map<TransactionId, PendingDecision> pendingDecisions = new HashMap<>();
+
+  /** Partitions that asked about undecided transactions. They ask again, so it may be cleared. */
+  private final Map<TransactionId, Set<Requester>> inquirers = new HashMap<>();
+
+  private int inquirerCount;
+  private int pendingCommitCount;
+
+  /** A transaction whose key is being read or whose record is uncommitted. */
+  private static final class PendingDecision {
+    final TransactionRequest request;
+    int[] participantGroupIds;
+    @Nullable Set<Requester> laterRequesters;
+
+    PendingDecision(TransactionRequest request) {
+      this.request = request;
+      this.participantGroupIds = request.participantGroupIds();
+    }
+
+    void addRequest(TransactionRequest later) {
+      if (participantGroupIds.length == 0) {
+        participantGroupIds = later.participantGroupIds();
+      }
+      if (!later.requester().equals(request.requester())) {
+        if (laterRequesters == null) {
+          laterRequesters = new LinkedHashSet<>();
+        }
+        laterRequesters.add(later.requester());
+      }
+    }
+  }
+
+  TransactionManager(
+      ShardState state,
+      ShardStore store,
+      LeaderLog log,
+      KeyManager keys,
+      ClusterView cluster,
+      CoordinatorConfig config) {
+    this.state = state;
+    this.store = store;
+    this.log = log;
+    this.keys = keys;
+    this.cluster = cluster;
+    this.maxPendingRequests = config.maxPendingRequests();
+  }
+
+  void handleRequest(TransactionRequest request) {
+    handleRequest(request, false);
+  }
+
+  /** Handles a request; only if {@code confirmed} does the absence of a decision prove anything. */
+  private void handleRequest(TransactionRequest request, boolean confirmed) {
+    TransactionId id = request.id();
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    if (epoch == null || epoch.isStored(id.sequence())) {
+      readDecision(request, epoch != null, confirmed);
+      return;
+    }
+    Decision decision = epoch.getHeapDecision(id.sequence());
+    if (decision != null) {
+      sendDecision(request, decision);
+      return;
+    }
+    PendingDecision pending = pendingDecisions.get(id);
+    if (pending != null) {
+      pending.addRequest(request);
+    } else if (request.commit() || request.abortReason() != null) {
+      startDecision(request, epoch);
+    } else if (request.requester().isPartition()) {
+      addInquirer(request);
+    } else {
+      reportAbsence(request, ErrorCode.NONE, confirmed);
+    }
+  }
+
+  private void readDecision(TransactionRequest request, boolean epochOpen, boolean confirmed) {
+    if (store.getPendingQueryCount() >= maxPendingRequests) {
+      sendUndecided(request, ErrorCode.OVERLOADED);
+      return;
+    }
+    TransactionId id = request.id();
+    if (epochOpen) {
+      store.runQuery(
+          schema -> schema.getStoredDecision(id), decision -> sendDecision(request, decision));
+    } else {
+      store.runQuery(
+          schema -> schema.getClosedEpochDecision(id),
+          found ->
+              found.ifPresentOrElse(
+                  decision -> sendDecision(request, decision),
+                  () -> reportAbsence(request, ErrorCode.UNKNOWN_PRODUCER, confirmed)));
+    }
+  }
+
+  /** A deposed leader lacks its successor's entries, so it must not report what it cannot find. */
+  private void reportAbsence(TransactionRequest request, ErrorCode absence, boolean confirmed) {
+    if (confirmed) {
+      sendUndecided(request, absence);
+    } else if (log.getResolutionError() != ErrorCode.NONE) {
+      sendUndecided(request, log.getResolutionError());
+    } else if (log.getWaitingTaskCount() >= maxPendingRequests) {
+      sendUndecided(request, ErrorCode.OVERLOADED);
+    } else {
+      log.confirmLeadership(() -> handleRequest(request, true));
+    }
+  }
+
+  private void startDecision(TransactionRequest request, ProducerEpoch epoch) {
+    ErrorCode error = request.commit() ? getCommitError(request, epoch) : getAbortError();
+    if (error != ErrorCode.NONE) {
+      sendUndecided(request, error);
+      return;
+    }
+    PendingDecision pending = new PendingDecision(request);
+    pendingDecisions.put(request.id(), pending);
+    if (request.commit()) {
+      pendingCommitCount++;
+    }
+    prepareDecision(pending);
+  }
+
+  private ErrorCode getCommitError(TransactionRequest request, ProducerEpoch epoch) {
+    // A node commits on behalf of a Kafka client that it has authorized itself.
+    Peer peer = request.requester().connection().getPeer();
+    if (peer.node() == null && !peer.principal().equals(epoch.getPrincipal())) {
+      return ErrorCode.NOT_AUTHORIZED;
+    }
+    ErrorCode error = log.getAdmissionError();
+    boolean overloaded = pendingCommitCount >= maxPendingRequests || store.isBacklogged();
+    return error == ErrorCode.NONE && overloaded ? ErrorCode.OVERLOADED : error;
+  }
+
+  /** Aborts have a queue of their own, so that commits cannot displace resolutions. */
+  private ErrorCode getAbortError() {
+    ErrorCode error = log.getResolutionError();
+    boolean overloaded = pendingDecisions.size() - pendingCommitCount >= maxPendingRequests;
+    return error == ErrorCode.NONE && overloaded ? ErrorCode.OVERLOADED : error;
+  }
+
+  private void prepareDecision(PendingDecision pending) {
+    String key = pending.request.idempotencyKey();
+    if (key == null) {
+      appendDecision(pending, null);
+    } else {
+      keys.readKey(key, keyRecord -> appendDecision(pending, keyRecord));
+    }
+  }
+
+  private void appendDecision(PendingDecision pending, @Nullable KeyRecord keyRecord) {
+    TransactionRequest request = pending.request;
+    TransactionId id = request.id();
+    String key = request.idempotencyKey();
+    AbortReason abortReason = request.abortReason();
+    if (log.hasUncommittedEpochChange(id.producerId())) {
+      log.runAfterCommit(() -> prepareDecision(pending));
+    } else if (state.getOpenEpoch(id.producerId(), id.epoch()) == null) {
+      completeDecision(pending, ShardState.FENCED);
+    } else if (abortReason != null) {
+      appendAbort(pending, abortReason, null);
+    } else if (keyRecord instanceof KeyRecord.Committed committed) {
+      appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
+    } else if (keyRecord != null) {
+      appendAbort(pending, AbortReason.KEY_CLOSED, null);
+    } else {
+      LongConsumer onCommit = index -> completeDecision(pending, new Decision(null, null, index));
+      if (key == null) {
+        log.appendRecord(new StateRecord.Commit(id, null), onCommit);
+      } else {
+        keys.appendCommit(id, key, onCommit);
+      }
+    }
+  }
+
+  private void appendAbort(
+      PendingDecision pending, AbortReason reason, @Nullable TransactionId keyWinner) {
+    log.appendRecord(
+        new StateRecord.Abort(pending.request.id(), reason, keyWinner),
+        index -> completeDecision(pending, new Decision(reason, keyWinner, index)));
+  }
+
+  private void completeDecision(PendingDecision pending, Decision decision) {
+    TransactionId id = pending.request.id();
+    pendingDecisions.remove(id);
+    if (pending.request.commit()) {
+      pendingCommitCount--;
+    }
+    pending.request.requester().sendDecision(id, decision, state.getLogTimeMillis());
+    if (pending.laterRequesters != null) {
+      sendDecision(pending.laterRequesters, id, decision);
+    }
+    Set<Requester> partitions = inquirers.isEmpty() ? null : inquirers.remove(id);
+    if (partitions != null) {
+      inquirerCount -= partitions.size();
+      sendDecision(partitions, id, decision);
+    }
+    pushOutcome(id, decision, pending.participantGroupIds);
+    closeEpochIfFragmented(id);
+  }
+
+  private void closeEpochIfFragmented(TransactionId id) {
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    if (epoch != null
+        && epoch.getPartialPageCount() > MAX_PARTIAL_PAGES_PER_EPOCH
+        && !log.hasUncommittedEpochChange(id.producerId())) {
+      log.appendEpochChange(
+          id.producerId(), new StateRecord.CloseEpoch(id.producerId(), id.epoch()));
+    }
+  }
+
+  private void addInquirer(TransactionRequest request) {
+    if (inquirerCount >= maxPendingRequests) {
+      inquirers.clear();
+      inquirerCount = 0;
+    }
+    if (inquirers
+        .computeIfAbsent(request.id(), unused -> new LinkedHashSet<>())
+        .add(request.requester())) {
+      inquirerCount++;
+    }
+  }
+
+  /** Answers a repeated request. The leader that decided may have failed before it pushed. */
+  private void sendDecision(TransactionRequest request, Decision decision) {
+    request.requester().sendDecision(request.id(), decision, state.getLogTimeMillis());
+    pushOutcome(request.id(), decision, request.participantGroupIds());
+  }
+
+  private void sendDecision(Set<Requester> requesters, TransactionId id, Decision decision) {
+    for (Requester requester : requesters) {
+      requester.sendDecision(id, decision, state.getLogTimeMillis());
+    }
+  }
+
+  private void sendUndecided(TransactionRequest request, ErrorCode error) {
+    request.requester().sendUndecided(request.id(), error, state.getLogTimeMillis());
+  }
+
+  /** A push may be dropped, because a partition inquires about whatever stays open. */
+  private void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {
+    for (int groupId : participantGroupIds) {
+      Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+      if (connection != null && connection.isWritable()) {
+        connection.send(new PushOutcome(groupId, id, decision.isCommitted()));
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commit, an abort, or a read of a transaction's decision; the last is neither of the others.
+ *
+ * @param abortReason not null for an abort
+ */
+record TransactionRequest(
+    Requester requester,
+    TransactionId id,
+    boolean commit,
+    @Nullable AbortReason abortReason,
+    @Nullable String idempotencyKey,
+    int[] participantGroupIds) {
+  private static final int[] NO_PARTICIPANTS = {};
+
+  static TransactionRequest fromMessage(Connection connection, CommitTransaction message) {
+    return new TransactionRequest(
+        new Requester(connection, Requester.CLIENT),
+        message.transactionId(),
+        true,
+        null,
+        message.idempotencyKey(),
+        message.participantGroupIds());
+  }
+
+  static TransactionRequest fromMessage(Connection connection, AbortTransaction message) {
+    return new TransactionRequest(
+        new Requester(connection, Requester.CLIENT),
+        message.transactionId(),
+        false,
+        message.reason(),
+        null,
+        message.participantGroupIds());
+  }
+
+  static TransactionRequest fromMessage(Connection connection, GetTransactionStatus message) {
+    return new TransactionRequest(
+        new Requester(connection, Requester.CLIENT),
+        message.transactionId(),
+        false,
+        null,
+        null,
+        NO_PARTICIPANTS);
+  }
+
+  static TransactionRequest fromMessage(Connection connection, InquireOutcome message) {
+    return new TransactionRequest(
+        new Requester(connection, message.groupId()),
+        message.transactionId(),
+        false,
+        message.abortReason(),
+        null,
+        NO_PARTICIPANTS);
+  }
+
+  /** Returns why this request is invalid in any state, or NONE. */
+  ErrorCode getValidationError(int shardCount) {
+    if (participantGroupIds.length > Limits.MAX_PARTITIONS_PER_TRANSACTION) {
+      return ErrorCode.LIMIT_EXCEEDED;
+    }
+    for (int groupId : participantGroupIds) {
+      if (!GroupIds.isPartition(groupId)) {
+        return ErrorCode.INVALID_REQUEST;
+      }
+    }
+    boolean validId = id.shard() >= 0 && id.shard() < shardCount && id.sequence() >= 0;
+    boolean validKey =
+        idempotencyKey == null
+            || (Limits.isValidKey(idempotencyKey)
+                && Shards.getKeyShard(idempotencyKey, shardCount) == id.shard());
+    // These reasons are statements about a key, which only the shard can make.
+    boolean validReason =
+        abortReason != AbortReason.DUPLICATE_KEY && abortReason != AbortReason.KEY_CLOSED;
+    return validId && validKey && validReason ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST;
+  }
+}

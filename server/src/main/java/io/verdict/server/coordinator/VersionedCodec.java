@@ -1,0 +1,34 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.MalformedDataException;
+
+/** Encodes a stored value after a byte that holds its format version. */
+final class VersionedCodec<T> {
+  private final Class<T> type;
+  private final Codec<T> codec;
+  private final byte version;
+
+  VersionedCodec(Class<T> type, int version) {
+    this.type = type;
+    this.codec = Codec.of(type);
+    this.version = (byte) version;
+  }
+
+  byte[] encode(T value) {
+    byte[] body = codec.encode(value);
+    byte[] bytes = new byte[body.length + 1];
+    bytes[0] = version;
+    System.arraycopy(body, 0, bytes, 1, body.length);
+    return bytes;
+  }
+
+  T decode(byte[] bytes) {
+    if (bytes[0] != version) {
+      throw new MalformedDataException(
+          "%s has format version %d, but this release supports version %d"
+              .formatted(type.getSimpleName(), bytes[0], version));
+    }
+    return codec.decode(bytes, 1, bytes.length - 1);
+  }
+}
