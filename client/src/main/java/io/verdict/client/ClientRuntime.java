@@ -3,6 +3,7 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
+import io.verdict.protocol.netty.NettyNetwork;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A client's event loop, which it either owns or borrows, and the waits of its blocking calls. */
 final class ClientRuntime {
@@ -34,7 +36,14 @@ final class ClientRuntime {
   }
 
   static ClientRuntime startLoop(ClientConfig config) {
-    throw new UnsupportedOperationException("The TCP transport is not available yet");
+    Network network =
+        new NettyNetwork(
+            config.getString("client.id"),
+            1,
+            failure ->
+                LoggerFactory.getLogger(ClientRuntime.class)
+                    .error("The client's event loop has stopped", failure));
+    return new ClientRuntime(network.getLoops().get(0), network);
   }
 
   /** Returns threads for work that must not depend on the event loop. */
