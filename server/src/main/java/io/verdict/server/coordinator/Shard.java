@@ -1,7 +1,5 @@
 package io.verdict.server.coordinator;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.transaction.Decision;
@@ -16,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one shard of the state log. */
 final class Shard implements StateMachine {
-  /** After copying the store, a replica needs every entry since the copy began. */
-  private static final long RETENTION_DELAY_AFTER_COPY_NANOS = SECONDS.toNanos(300);
 
   private final LoopContext context;
   private final Replica replica;
@@ -26,8 +22,6 @@ final class Shard implements StateMachine {
   private final Consumer<Replica> leadershipListener;
   private ShardState state;
   private @Nullable ShardLeader leader;
-  private long chunkReadCount;
-  private long retentionStartNanos;
 
   Shard(
       LoopContext context,
@@ -82,14 +76,7 @@ final class Shard implements StateMachine {
   }
 
   private void deleteOldSegments() {
-    long nowNanos = context.loop().getMonotonicNanos();
-    if (chunkReadCount != store.getChunkReadCount()) {
-      chunkReadCount = store.getChunkReadCount();
-      retentionStartNanos = nowNanos + RETENTION_DELAY_AFTER_COPY_NANOS;
-    }
-    if (nowNanos < retentionStartNanos) {
-      return;
-    }
+
     List<LogReader.Segment> segments = replica.getLog().getSegments();
     long retainedBytes = 0;
     for (int index = segments.size() - 1; index > 0; index--) {

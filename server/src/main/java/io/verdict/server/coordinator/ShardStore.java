@@ -44,7 +44,6 @@ final class ShardStore implements StateMachine.ExternalState {
   private int pendingQueryCount;
   private long appliedIndex;
   private long keyHorizonMillis;
-  private long chunkReadCount;
 
   /** A read that runs on the worker. */
   @FunctionalInterface
@@ -158,10 +157,7 @@ final class ShardStore implements StateMachine.ExternalState {
     return pendingQueryCount;
   }
 
-  long getChunkReadCount() {
-    return chunkReadCount;
-  }
-
+  @Override
   public boolean isBacklogged() {
     return pendingWriteCount >= MAX_PENDING_WRITES;
   }
@@ -243,7 +239,7 @@ final class ShardStore implements StateMachine.ExternalState {
         cursor.length == 0
             ? new Cursor(appliedIndex, 0, StoreSchema.getFirstSharedKey())
             : CURSOR_CODEC.decode(cursor);
-    chunkReadCount++;
+
     submitBatch();
     worker.submit(
         () ->

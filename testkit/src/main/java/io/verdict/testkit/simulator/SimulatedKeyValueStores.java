@@ -1,0 +1,139 @@
+package io.verdict.testkit.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.server.coordinator.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key-value stores of one data directory, in memory. Pass the same instance to each run of a
+ * node: reopening a store acts as a crash, in which each table may lose its unflushed changes.
+ */
+public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
+  private final RandomGenerator random;
+  private final Map<Integer, Store> storesByShard = new TreeMap<>();
+
+  public SimulatedKeyValueStores(RandomGenerator random) {
+    this.random = random;
+  }
+
+  @Override
+  public KeyValueStore openStore(int shard) {
+    Store store = storesByShard.computeIfAbsent(shard, unused -> new Store());
+    for (Table table : store.tables.values()) {
+      if (random.nextInt(4) == 0) {
+        table.flushWrites();
+      }
+      table.unflushed.clear();
+    }
+    return store;
+  }
+
+  /** Returns an independent copy of the flushed contents, as in a backup of the directory. */
+  public SimulatedKeyValueStores createCopy() {
+    SimulatedKeyValueStores copy = new SimulatedKeyValueStores(random);
+    storesByShard.forEach(
+        (shard, store) -> {
+          Store storeCopy = new Store();
+          store.tables.forEach(
+              (tableId, table) -> storeCopy.openTable(tableId).flushed.putAll(table.flushed));
+          copy.storesByShard.put(shard, storeCopy);
+        });
+    return copy;
+  }
+
+  /** Returns the number of entries in all stores, flushed or not. */
+  public long getEntryCount() {
+    return storesByShard.values().stream()
+        .flatMap(store -> store.tables.values().stream())
+        .mapToLong(table -> table.flushed.size() + table.unflushed.size())
+        .sum();
+  }
+
+  private static final class Table {
+    final NavigableMap<byte[], byte[]> flushed = new TreeMap<>(Arrays::compareUnsigned);
+    final NavigableMap<byte[], byte[]> unflushed = new TreeMap<>(Arrays::compareUnsigned);
+
+    byte @Nullable [] getValue(byte[] key) {
+      byte[] value = unflushed.get(key);
+      return value != null ? value : flushed.get(key);
+    }
+
+    byte @Nullable [] getCeilingKey(byte[] key) {
+      return Stream.of(flushed.ceilingKey(key), unflushed.ceilingKey(key))
+          .filter(Objects::nonNull)
+          .min(Arrays::compareUnsigned)
+          .orElse(null);
+    }
+
+    void flushWrites() {
+      flushed.putAll(unflushed);
+      unflushed.clear();
+    }
+  }
+
+  private static final class Store implements KeyValueStore {
+    final Map<Long, Table> tables = new TreeMap<>();
+
+    Table openTable(long tableId) {
+      return tables.computeIfAbsent(tableId, unused -> new Table());
+    }
+
+    @Override
+    public List<Long> getTableIds() {
+      return List.copyOf(tables.keySet());
+    }
+
+    @Override
+    public void putEntries(long tableId, List<Entry> entries) {
+      Table table = openTable(tableId);
+      entries.forEach(entry -> table.unflushed.put(entry.key(), entry.value()));
+    }
+
+    @Override
+    public List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) {
+      Table table = tables.get(tableId);
+      List<byte @Nullable []> values = new ArrayList<>();
+      for (byte[] key : keys) {
+        values.add(table == null ? null : table.getValue(key));
+      }
+      return values;
+    }
+
+    @Override
+    public List<Entry> scanEntries(long tableId, byte[] firstKey, int maxBytes) {
+      List<Entry> entries = new ArrayList<>();
+      Table table = tables.getOrDefault(tableId, new Table());
+      byte[] key = table.getCeilingKey(firstKey);
+      for (long byteCount = 0; key != null && byteCount < maxBytes; ) {
+        byte[] value = requireNonNull(table.getValue(key));
+        entries.add(new Entry(key, value));
+        byteCount += key.length + value.length;
+        key = table.getCeilingKey(Arrays.copyOf(key, key.length + 1));
+      }
+      return entries;
+    }
+
+    @Override
+    public void sealTable(long tableId) {}
+
+    @Override
+    public void dropTable(long tableId) {
+      tables.remove(tableId);
+    }
+
+    @Override
+    public void flushWrites() {
+      tables.values().forEach(Table::flushWrites);
+    }
+  }
+}
