@@ -1,0 +1,145 @@
+package io.verdict.server.identity;
+
+import io.verdict.protocol.message.NodeMessage.Evidence;
+import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.runtime.Disk;
+import io.verdict.server.wal.CorruptStorageException;
+import io.verdict.server.wal.NodeStorage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's data directory: its identity and its recovered logs. Methods that throw {@link
+ * IOException} block, and one thread at a time calls them; any thread may call the others.
+ */
+public final class DataDirectory {
+  /** The subdirectory of the coordinator's key-value stores. */
+  public static final String STATE_DIRECTORY = "state";
+
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final List<String> LOG_DIRECTORIES =
+      List.of("wal", "checkpoint", "segments", STATE_DIRECTORY);
+
+  private final Disk disk;
+  private final StorageOpener storageOpener;
+  private final RandomGenerator random;
+  private final long incarnationId;
+  private volatile DirectoryIdentity identity;
+  private volatile NodeStorage storage;
+
+  /** Recovers the logs in the directory. */
+  @FunctionalInterface
+  public interface StorageOpener {
+    NodeStorage openStorage() throws IOException;
+  }
+
+  /** Recovers the directory. One that is empty, corrupt or known to be old becomes a new member. */
+  public DataDirectory(Disk disk, int nodeId, RandomGenerator random, StorageOpener storageOpener)
+      throws IOException {
+    this.disk = disk;
+    this.storageOpener = storageOpener;
+    this.random = random;
+    incarnationId = random.nextLong();
+    // A previous run may have renamed the identity file without syncing the directory.
+    disk.syncDirectory("");
+    DirectoryIdentity storedIdentity = DirectoryIdentity.FILE.readRecord(disk);
+    if (storedIdentity != null && storedIdentity.nodeId() != nodeId) {
+      throw new IOException(
+          "The data directory belongs to node.id=%d, not node.id=%d"
+              .formatted(storedIdentity.nodeId(), nodeId));
+    }
+    identity =
+        storedIdentity != null
+            ? storedIdentity
+            : new DirectoryIdentity(nodeId, createDirectoryId(), null, Map.of(), true);
+    storage = recoverStorage();
+  }
+
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  /** Returns null until the node has founded or joined a cluster. */
+  public @Nullable Founding getFounding() {
+    return identity.founding();
+  }
+
+  public NodeIdentity getNodeIdentity() {
+    DirectoryIdentity current = identity;
+    Founding founding = current.founding();
+    return new NodeIdentity(
+        founding == null ? NodeIdentity.UNKNOWN_CLUSTER_ID : founding.clusterId(),
+        current.nodeId(),
+        current.directoryId(),
+        incarnationId);
+  }
+
+  boolean containsPosition(Evidence evidence) {
+    return identity.containsPosition(evidence);
+  }
+
+  void joinCluster(Founding founding) throws IOException {
+    writeIdentity(identity.joinCluster(founding));
+  }
+
+  /** Makes the next recovery set the logs aside. */
+  void markSuspect() throws IOException {
+    writeIdentity(identity.markSuspect());
+  }
+
+  /** Sets the logs aside and continues, empty, under a new directory id. */
+  void becomeNewMember() throws IOException {
+    markSuspect();
+    storage.close();
+    storage = recoverStorage();
+  }
+
+  private NodeStorage recoverStorage() throws IOException {
+    if (identity.suspect()) {
+      setLogsAside();
+    }
+    NodeStorage recoveredStorage;
+    try {
+      recoveredStorage = storageOpener.openStorage();
+    } catch (CorruptStorageException exception) {
+      LOG.error("The logs are corrupt: {}", exception.getMessage());
+      markSuspect();
+      setLogsAside();
+      recoveredStorage = storageOpener.openStorage();
+    }
+    writeIdentity(identity.startRun(incarnationId, recoveredStorage.getRecoveredWalPosition()));
+    return recoveredStorage;
+  }
+
+  /** Repeatable after a crash, because the identity stays suspect until every move is durable. */
+  private void setLogsAside() throws IOException {
+    String target = "suspect-" + Long.toHexString(identity.directoryId());
+    for (String name : LOG_DIRECTORIES) {
+      if (disk.exists(name)) {
+        LOG.warn("Moving '{}' into '{}'; this node rejoins as a new member", name, target);
+        DirectoryIdentity.FILE.withPath(target + "/identity").writeRecord(disk, identity);
+        disk.rename(name, target + "/" + name);
+        disk.syncDirectory(target);
+        disk.syncDirectory("");
+      }
+    }
+    writeIdentity(
+        new DirectoryIdentity(
+            identity.nodeId(), createDirectoryId(), identity.founding(), Map.of(), false));
+  }
+
+  private long createDirectoryId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  private void writeIdentity(DirectoryIdentity newIdentity) throws IOException {
+    DirectoryIdentity.FILE.writeRecord(disk, newIdentity);
+    identity = newIdentity;
+  }
+}

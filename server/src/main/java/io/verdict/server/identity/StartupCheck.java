@@ -1,0 +1,237 @@
+package io.verdict.server.identity;
+
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage.Evidence;
+import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.message.NodeMessage.StartupAnswer;
+import io.verdict.protocol.message.NodeMessage.StartupQuery;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.runtime.Worker;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node does before it serves: it founds or joins the cluster, and asks its witnesses whether
+ * its disk is an old copy.
+ *
+ * <p>Only the controller with the lowest id founds a cluster, and only after every other controller
+ * has answered that it belongs to none. So a wiped majority cannot found a second cluster.
+ */
+public final class StartupCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final DataDirectory directory;
+  private final Worker worker;
+  private final List<Controller> controllers;
+  private final int shardCount;
+  private final Consumer<Founding> onComplete;
+  private final int nodeId;
+  private final Map<Integer, Query> queries = new LinkedHashMap<>();
+  private final long startNanos;
+  private final EventLoop.Timer timer;
+  private long lastLogNanos;
+  private @Nullable Founding founding;
+  private boolean oldCopy;
+  private boolean complete;
+
+  /**
+   * Starts the check on {@code loop}.
+   *
+   * @param shardCount used only if this node founds the cluster
+   * @param onComplete called on {@code loop} once the directory's identity is final
+   */
+  public StartupCheck(
+      EventLoop loop,
+      DataDirectory directory,
+      WitnessStore witnesses,
+      Worker worker,
+      List<Controller> controllers,
+      int shardCount,
+      Consumer<Founding> onComplete) {
+    this.loop = loop;
+    this.directory = directory;
+    this.worker = worker;
+    this.controllers = controllers;
+    this.shardCount = shardCount;
+    this.onComplete = onComplete;
+    nodeId = directory.getNodeIdentity().nodeId();
+    founding = directory.getFounding();
+    startNanos = loop.getActiveNanos();
+    lastLogNanos = startNanos;
+    Map<Integer, Address> addresses = witnesses.getAddresses();
+    controllers.forEach(controller -> addresses.put(controller.nodeId(), controller.address()));
+    addresses.remove(nodeId);
+    addresses.forEach((id, address) -> queries.put(id, new Query(id, address)));
+    timer = loop.scheduleRepeating(RETRY_NANOS, this::pollWitnesses);
+    loop.execute(this::pollWitnesses);
+  }
+
+  /** Returns the handler of connections accepted before the check completes. */
+  public static ConnectionHandler createHandler(DataDirectory directory, WitnessStore witnesses) {
+    return new ConnectionHandler() {
+      @Override
+      public void onMessage(Connection connection, Message message) {
+        if (message instanceof StartupQuery && connection.getPeer().node() != null) {
+          Witness.answerQuery(connection, directory, witnesses);
+        }
+        connection.close();
+      }
+    };
+  }
+
+  private void pollWitnesses() {
+    if (complete) {
+      return;
+    }
+    queries.values().forEach(Query::sendIfNeeded);
+    checkCompletion();
+    if (!complete && loop.getActiveNanos() - lastLogNanos > LOG_INTERVAL_NANOS) {
+      lastLogNanos = loop.getActiveNanos();
+      LOG.warn(
+          "Waiting for {}; no answer from {}",
+          founding == null ? "all controllers to found the cluster" : "a controller majority",
+          queries.values().stream().filter(query -> query.answeredBy == null).toList());
+    }
+  }
+
+  private void checkCompletion() {
+    List<ReplicaId> members = getAnsweredControllers();
+    int answerCount = members.size();
+    int founderId = controllers.stream().mapToInt(Controller::nodeId).min().orElseThrow();
+    if (founding == null && nodeId == founderId && answerCount == controllers.size()) {
+      founding =
+          new Founding(
+              new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
+              shardCount,
+              members);
+      LOG.info("Founding cluster {}", founding.clusterId());
+    }
+    boolean witnessesHeard =
+        loop.getActiveNanos() - startNanos >= WITNESS_TIMEOUT_NANOS
+            || queries.values().stream().allMatch(query -> query.answeredBy != null || query.down);
+    if (!complete && founding != null && answerCount > controllers.size() / 2 && witnessesHeard) {
+      completeCheck(founding);
+    }
+  }
+
+  /** Returns the controllers that have answered, this node included. */
+  private List<ReplicaId> getAnsweredControllers() {
+    List<ReplicaId> members = new ArrayList<>();
+    for (Controller controller : controllers) {
+      Query query = queries.get(controller.nodeId());
+      NodeIdentity node = query == null ? directory.getNodeIdentity() : query.answeredBy;
+      if (node != null) {
+        members.add(new ReplicaId(node.nodeId(), node.directoryId()));
+      }
+    }
+    return members;
+  }
+
+  private void completeCheck(Founding finalFounding) {
+    complete = true;
+    timer.cancel();
+    queries.values().forEach(Query::close);
+    boolean setAside = oldCopy;
+    worker.submit(
+        () -> {
+          if (setAside) {
+            directory.becomeNewMember();
+          }
+          if (directory.getFounding() == null) {
+            directory.joinCluster(finalFounding);
+          }
+          loop.execute(() -> onComplete.accept(finalFounding));
+        });
+  }
+
+  /** The query to one witness, repeated until it is answered and the cluster is founded. */
+  private final class Query implements ConnectionHandler {
+    private final int witnessId;
+    private final Address address;
+    private @Nullable Connection connection;
+    private long sendNanos;
+    private @Nullable NodeIdentity answeredBy;
+    private boolean down;
+    private String lastError = "no response";
+
+    Query(int witnessId, Address address) {
+      this.witnessId = witnessId;
+      this.address = address;
+    }
+
+    void sendIfNeeded() {
+      if (connection != null) {
+        if (loop.getActiveNanos() - sendNanos > CONNECTION_TIMEOUT_NANOS) {
+          close();
+        }
+      } else if (answeredBy == null || founding == null) {
+        sendNanos = loop.getActiveNanos();
+        connection = loop.connect(address, 0, this);
+        connection.send(new StartupQuery());
+      }
+    }
+
+    void close() {
+      if (connection != null) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      NodeIdentity node = source.getPeer().node();
+      if (complete || node == null || !(message instanceof StartupAnswer answer)) {
+        return;
+      }
+      source.close();
+      if (node.nodeId() != witnessId) {
+        lastError = "that address belongs to node " + node.nodeId();
+        return;
+      }
+      answeredBy = node;
+      boolean isController = controllers.stream().anyMatch(c -> c.nodeId() == witnessId);
+      if (founding == null && isController) {
+        founding = answer.founding();
+      }
+      Evidence evidence = answer.evidence();
+      if (evidence != null && !directory.containsPosition(evidence)) {
+        LOG.error("The data directory is an old copy: node {} has seen {}", witnessId, evidence);
+        oldCopy = true;
+      }
+      checkCompletion();
+    }
+
+    @Override
+    public void onClose(Connection source, CloseReason reason, String detail) {
+      connection = null;
+      down = reason == CloseReason.REFUSED;
+      if (reason != CloseReason.LOCAL) {
+        lastError = detail;
+      }
+    }
+
+    @Override
+    public String toString() {
+      return "node " + witnessId + " at " + address + " (" + lastError + ")";
+    }
+  }
+}

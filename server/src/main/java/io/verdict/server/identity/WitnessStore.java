@@ -1,0 +1,92 @@
+package io.verdict.server.identity;
+
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.message.NodeMessage.Evidence;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.runtime.Disk;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest WAL position that this node has seen of each other directory. Thread-safe. */
+public final class WitnessStore {
+  private static final RecordFile<Contents> FILE =
+      new RecordFile<>("witnesses", Codec.of(Contents.class));
+
+  private final Disk disk;
+  private final Map<Long, Evidence> evidenceByDirectoryId = new TreeMap<>();
+  private final Map<Integer, Address> addressByNodeId = new TreeMap<>();
+  private boolean dirty;
+
+  record Contents(
+      Map<Long, Evidence> evidenceByDirectoryId, Map<Integer, Address> addressByNodeId) {}
+
+  public WitnessStore(Disk disk) throws IOException {
+    this.disk = disk;
+    Contents contents = FILE.readRecord(disk);
+    if (contents != null) {
+      evidenceByDirectoryId.putAll(contents.evidenceByDirectoryId());
+      addressByNodeId.putAll(contents.addressByNodeId());
+    }
+  }
+
+  synchronized @Nullable Evidence getEvidence(NodeIdentity node) {
+    return evidenceByDirectoryId.get(node.directoryId());
+  }
+
+  /** Returns the nodes that exchanged positions with this one, and so are its witnesses too. */
+  synchronized Map<Integer, Address> getAddresses() {
+    return new TreeMap<>(addressByNodeId);
+  }
+
+  synchronized void recordAddress(int nodeId, Address address) {
+    dirty |= !address.equals(addressByNodeId.put(nodeId, address));
+  }
+
+  /**
+   * Records a position and returns null, unless there is evidence of another run of the directory.
+   * That evidence is kept and returned: only the node's confirmation may replace it.
+   */
+  synchronized @Nullable Evidence recordPosition(NodeIdentity node, long position) {
+    Evidence evidence = getEvidence(node);
+    if (evidence != null && evidence.incarnationId() != node.incarnationId()) {
+      return evidence;
+    }
+    if (evidence == null || evidence.position() < position) {
+      evidenceByDirectoryId.put(node.directoryId(), new Evidence(node.incarnationId(), position));
+      dirty = true;
+    }
+    return null;
+  }
+
+  /** Moves on to the run of {@code node}, which contains {@code confirmedEvidence}. */
+  synchronized void recordConfirmation(NodeIdentity node, Evidence confirmedEvidence) {
+    if (confirmedEvidence.equals(getEvidence(node))) {
+      // WAL positions continue across runs, and a copy from before this run lacks its id.
+      evidenceByDirectoryId.put(
+          node.directoryId(), new Evidence(node.incarnationId(), confirmedEvidence.position()));
+      dirty = true;
+    }
+  }
+
+  /** Writes the file if anything changed. It blocks, and one thread at a time calls it. */
+  void saveChanges() throws IOException {
+    Contents contents;
+    synchronized (this) {
+      if (!dirty) {
+        return;
+      }
+      dirty = false;
+      contents = new Contents(new TreeMap<>(evidenceByDirectoryId), getAddresses());
+    }
+    try {
+      FILE.writeRecord(disk, contents);
+    } catch (Disk.DiskFullException exception) {
+      synchronized (this) {
+        dirty = true;
+      }
+    }
+  }
+}

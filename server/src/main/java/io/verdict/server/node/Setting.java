@@ -1,0 +1,44 @@
+package io.verdict.server.node;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a node. The configuration reference is generated from this table. */
+public enum Setting {
+  NODE_ID(null, "This node's id, from 0 to 65535, unique in the cluster."),
+  PROCESS_ROLES(null, "`controller`, `broker`, or both, separated by a comma."),
+  CONTROLLERS(null, "Every controller, as `id@host:port`, separated by commas."),
+  DATA_DIR(null, "The data directory, which is created if absent."),
+  LISTENER("127.0.0.1:9092", "The address for nodes, native clients and Kafka clients."),
+  ADVERTISED_LISTENER("", "The address by which others reach this node. Empty means `listener`."),
+  BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
+  EVENT_LOOP_COUNT("0", "The number of event loops. 0 means half the processors, at most 8."),
+  STATE_SHARD_COUNT("5", "The number of state-log shards. Read only when the cluster is founded.");
+
+  private final @Nullable String defaultValue;
+  private final String description;
+
+  Setting(@Nullable String defaultValue, String description) {
+    this.defaultValue = defaultValue;
+    this.description = description;
+  }
+
+  /** Returns the key in a configuration file, such as {@code node.id}. */
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '.');
+  }
+
+  /** Returns the environment variable that overrides the file. */
+  public String getVariableName() {
+    return "VERDICT_" + name();
+  }
+
+  /** Returns null for a required setting. */
+  public @Nullable String getDefaultValue() {
+    return defaultValue;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}
