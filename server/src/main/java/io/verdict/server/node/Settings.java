@@ -31,8 +31,8 @@ public final class Settings {
     }
   }
 
-  public static Settings readFile(Path file) throws IOException {
-    return new Settings(PropertiesFile.readEntries(file), System.getenv());
+  public static Settings readFile(Path file, Map<String, String> environment) throws IOException {
+    return new Settings(PropertiesFile.readEntries(file), environment);
   }
 
   public String getText(Setting setting) {
