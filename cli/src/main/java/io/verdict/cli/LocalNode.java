@@ -1,11 +1,14 @@
 package io.verdict.cli;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,6 +77,30 @@ record LocalNode(Path directory, NodeConfig config) {
             .start();
     process.getOutputStream().close();
     Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+  }
+
+  void waitUntilListening() throws IOException {
+    while (true) {
+      checkRunning();
+      try {
+        new Socket(config.listener().host(), config.listener().port()).close();
+        return;
+      } catch (ConnectException notListeningYet) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** Throws the last line of the log if the process has exited. */
+  void checkRunning() throws IOException {
+    if (findProcess().isEmpty()) {
+      throw new IOException(
+          "Node %d exited; %s ends with: %s"
+              .formatted(
+                  config.nodeId(),
+                  getLogFile(),
+                  Iterables.getLast(Files.readAllLines(getLogFile()), "")));
+    }
   }
 
   /** Ends the process with SIGKILL. */
