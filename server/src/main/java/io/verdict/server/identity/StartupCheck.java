@@ -43,46 +43,42 @@ public final class StartupCheck {
   private final Worker worker;
   private final List<Controller> controllers;
   private final int shardCount;
-  private final Consumer<Founding> onComplete;
   private final int nodeId;
   private final Map<Integer, Query> queries = new LinkedHashMap<>();
-  private final long startNanos;
-  private final EventLoop.Timer timer;
+  private Consumer<Founding> onComplete = unused -> {};
+  private long startNanos;
   private long lastLogNanos;
   private @Nullable Founding founding;
   private boolean oldCopy;
   private boolean complete;
 
-  /**
-   * Starts the check on {@code loop}.
-   *
-   * @param shardCount used only if this node founds the cluster
-   * @param onComplete called on {@code loop} once the directory's identity is final
-   */
+  /** Prepares a check; {@code shardCount} is used only if this node founds the cluster. */
   public StartupCheck(
       EventLoop loop,
       DataDirectory directory,
       WitnessStore witnesses,
       Worker worker,
       List<Controller> controllers,
-      int shardCount,
-      Consumer<Founding> onComplete) {
+      int shardCount) {
     this.loop = loop;
     this.directory = directory;
     this.worker = worker;
     this.controllers = controllers;
     this.shardCount = shardCount;
-    this.onComplete = onComplete;
     nodeId = directory.getNodeIdentity().nodeId();
     founding = directory.getFounding();
-    startNanos = loop.getActiveNanos();
-    lastLogNanos = startNanos;
     Map<Integer, Address> addresses = witnesses.getAddresses();
     controllers.forEach(controller -> addresses.put(controller.nodeId(), controller.address()));
     addresses.remove(nodeId);
     addresses.forEach((id, address) -> queries.put(id, new Query(id, address)));
-    timer = loop.scheduleRepeating(RETRY_NANOS, this::pollWitnesses);
-    loop.execute(this::pollWitnesses);
+  }
+
+  /** Starts on the loop, and calls {@code callback} there once the identity is final. */
+  public void start(Consumer<Founding> callback) {
+    onComplete = callback;
+    startNanos = loop.getActiveNanos();
+    lastLogNanos = startNanos;
+    pollWitnesses();
   }
 
   /** Returns the handler of connections accepted before the check completes. */
@@ -103,6 +99,7 @@ public final class StartupCheck {
       return;
     }
     queries.values().forEach(Query::sendIfNeeded);
+    loop.schedule(RETRY_NANOS, this::pollWitnesses);
     checkCompletion();
     if (!complete && loop.getActiveNanos() - lastLogNanos > LOG_INTERVAL_NANOS) {
       lastLogNanos = loop.getActiveNanos();
@@ -148,7 +145,6 @@ public final class StartupCheck {
 
   private void completeCheck(Founding finalFounding) {
     complete = true;
-    timer.cancel();
     queries.values().forEach(Query::close);
     boolean setAside = oldCopy;
     worker.submit(

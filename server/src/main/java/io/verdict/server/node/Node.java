@@ -1,0 +1,203 @@
+package io.verdict.server.node;
+
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
+import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.broker.BrokerNode;
+import io.verdict.server.controller.BrokerRegistration;
+import io.verdict.server.controller.Controller;
+import io.verdict.server.controller.DiscoveryHandler;
+import io.verdict.server.controller.LeadershipRegistry;
+import io.verdict.server.controller.PartitionReporter;
+import io.verdict.server.coordinator.Coordinator;
+import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.identity.StartupCheck;
+import io.verdict.server.identity.Witness;
+import io.verdict.server.identity.WitnessStore;
+import io.verdict.server.node.NodeConfig.Role;
+import io.verdict.server.raft.LogStore;
+import io.verdict.server.raft.RaftHost;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.Worker;
+import io.verdict.server.wal.NodeStorage;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires one node. The same class runs in a server process and in the simulator. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeConfig config;
+  private final ComponentConfigs components;
+  private final NodeEnvironment environment;
+  private final List<EventLoop> loops;
+  private final DataDirectory directory;
+  private final WitnessStore witnesses;
+  private final Worker identityWorker;
+  private final LeadershipRegistry leaderships = new LeadershipRegistry();
+  private final BrokerNode brokerNode;
+  private final AtomicReferenceArray<@Nullable NodeLoop> nodeLoops;
+  private final AtomicInteger startedLoopCount = new AtomicInteger();
+  private final CompletableFuture<List<NodeLoop>> servingLoops = new CompletableFuture<>();
+
+  private Node(NodeConfig config, ComponentConfigs components, NodeEnvironment environment)
+      throws IOException {
+    this.config = config;
+    this.components = components;
+    this.environment = environment;
+    loops = environment.network().getLoops();
+    directory =
+        new DataDirectory(
+            environment.disk(),
+            config.nodeId(),
+            environment.random(),
+            () ->
+                NodeStorage.open(
+                    environment.disk(), environment.workers(), loops, components.storage()));
+    witnesses = new WitnessStore(environment.disk());
+    identityWorker = environment.workers().createWorker("identity");
+    brokerNode = new BrokerNode(loops.size(), components.broker());
+    nodeLoops = new AtomicReferenceArray<>(loops.size());
+  }
+
+  /** Recovers the data directory and listens, which blocks. The node serves after its check. */
+  public static Node startNode(
+      NodeConfig config, ComponentConfigs components, NodeEnvironment environment)
+      throws IOException {
+    Node node = new Node(config, components, environment);
+    node.startCheck();
+    return node;
+  }
+
+  /** Completes, on an event loop, when every loop serves. */
+  public CompletableFuture<List<NodeLoop>> getServingLoops() {
+    return servingLoops;
+  }
+
+  public BrokerNode getBrokerNode() {
+    return brokerNode;
+  }
+
+  public NodeStorage getStorage() {
+    return directory.getStorage();
+  }
+
+  private void startCheck() throws IOException {
+    environment.network().setLocalIdentity(directory.getNodeIdentity());
+    ConnectionHandler startupHandler = StartupCheck.createHandler(directory, witnesses);
+    environment
+        .network()
+        .listen(
+            config.listener(),
+            loopIndex -> {
+              NodeLoop nodeLoop = nodeLoops.get(loopIndex);
+              return nodeLoop == null ? startupHandler : nodeLoop.context().dispatcher();
+            });
+    StartupCheck check =
+        new StartupCheck(
+            loops.get(0),
+            directory,
+            witnesses,
+            identityWorker,
+            config.controllers(),
+            config.shardCount());
+    loops.get(0).execute(() -> check.start(this::startLoops));
+  }
+
+  private void startLoops(Founding founding) {
+    environment.network().setLocalIdentity(directory.getNodeIdentity());
+    for (int index = 0; index < loops.size(); index++) {
+      int loopIndex = index;
+      loops.get(loopIndex).execute(() -> startLoop(loopIndex, founding));
+    }
+  }
+
+  private void startLoop(int loopIndex, Founding founding) {
+    nodeLoops.set(loopIndex, createComponents(loopIndex, founding));
+    if (startedLoopCount.incrementAndGet() == loops.size()) {
+      LOG.info(
+          "Node {} serves as {} on {} with {} event loops",
+          config.nodeId(),
+          config.roles(),
+          config.listener(),
+          loops.size());
+      servingLoops.complete(IntStream.range(0, loops.size()).mapToObj(nodeLoops::get).toList());
+    }
+  }
+
+  private NodeLoop createComponents(int loopIndex, Founding founding) {
+    EventLoop loop = loops.get(loopIndex);
+    NodeIdentity identity = directory.getNodeIdentity();
+    ClusterDescription description =
+        new ClusterDescription(founding.clusterId(), founding.shardCount(), config.controllers());
+    MessageDispatcher dispatcher = new MessageDispatcher();
+    ClusterClient cluster =
+        new ClusterClient(loop, description, dispatcher, ClusterClient.Role.NODE);
+    LoopContext context =
+        new LoopContext(identity, loop, loopIndex, loops.size(), dispatcher, cluster);
+    DiscoveryHandler.register(context);
+    dispatcher.register(
+        GetNodeStatus.class,
+        (connection, request) ->
+            connection.send(
+                new NodeStatus(
+                    request.requestId(),
+                    identity.nodeId(),
+                    identity.incarnationId(),
+                    environment.cpuNanos().getAsLong())));
+    Witness witness =
+        new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
+    LogStore logStore = directory.getStorage().getLogStore(loopIndex);
+    RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
+
+    Controller controller = null;
+    Coordinator coordinator = null;
+    if (config.roles().contains(Role.CONTROLLER)) {
+      if (loopIndex == 0) {
+        controller =
+            new Controller(
+                context, raft, founding.controllers(), leaderships, components.controller());
+      }
+      coordinator =
+          new Coordinator(
+              context,
+              raft,
+              description,
+              founding.controllers(),
+              environment.workers(),
+              environment.stores(),
+              leaderships.createListener(loop),
+              components.coordinator());
+    }
+    Broker broker = null;
+    BrokerRegistration registration = null;
+    if (config.roles().contains(Role.BROKER)) {
+      broker = brokerNode.startBroker(context, raft);
+      new PartitionReporter(context, raft::getReplica, components.controller());
+      if (loopIndex == 0) {
+        registration =
+            new BrokerRegistration(
+                context,
+                logStore,
+                config.advertisedListener(),
+                config.rack(),
+                components.controller());
+      }
+    }
+    return new NodeLoop(context, raft, controller, coordinator, broker, registration);
+  }
+}

@@ -1,0 +1,100 @@
+package io.verdict.server.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.server.controller.BrokerRegistration;
+import io.verdict.server.coordinator.KeyValueStore;
+import io.verdict.server.coordinator.RocksDbStoreFactory;
+import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.node.NodeConfig.Role;
+import io.verdict.server.runtime.FileDisk;
+import io.verdict.server.runtime.ThreadWorkerFactory;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node on real sockets, threads and files. Everything acknowledged is already durable, so
+ * the process ends by exiting, and every start is a recovery.
+ */
+public final class ServerProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+  private static final int MAX_DEFAULT_LOOP_COUNT = 8;
+  private static final int MAX_LOOP_COUNT = 256;
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Node node;
+
+  /** Starts the node; a relative {@code data.dir} is resolved against {@code baseDirectory}. */
+  public ServerProcess(Settings settings, Path baseDirectory) throws IOException {
+    NodeConfig config = NodeConfig.parseSettings(settings);
+    int loopCount = getLoopCount(settings);
+    FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
+    NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            network,
+            disk,
+            new ThreadWorkerFactory("node", ServerProcess::haltProcess),
+            createStoreFactory(config, disk.getRoot()),
+            new SecureRandom(),
+            ServerProcess::getCpuNanos);
+    node = Node.startNode(config, ComponentConfigs.DEFAULT, environment);
+  }
+
+  /** Moves this node's leaderships to other nodes, so that its exit delays no client. */
+  public void prepareExit() {
+    List<NodeLoop> loops = node.getServingLoops().getNow(List.of());
+    BrokerRegistration registration = loops.isEmpty() ? null : loops.get(0).registration();
+    if (registration != null) {
+      CountDownLatch handedOver = new CountDownLatch(1);
+      loops
+          .get(0)
+          .context()
+          .loop()
+          .execute(() -> registration.prepareShutdown(HANDOVER_TIMEOUT, handedOver::countDown));
+      Uninterruptibles.awaitUninterruptibly(handedOver, HANDOVER_TIMEOUT);
+    }
+    LOG.info("Stopped");
+  }
+
+  private static int getLoopCount(Settings settings) {
+    int loopCount = settings.getInteger(Setting.EVENT_LOOP_COUNT, 0, MAX_LOOP_COUNT);
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return loopCount > 0
+        ? loopCount
+        : Math.max(1, Math.min(MAX_DEFAULT_LOOP_COUNT, processorCount / 2));
+  }
+
+  /** A broker does not load the native library. */
+  private static KeyValueStore.Factory createStoreFactory(NodeConfig config, Path dataDirectory) {
+    if (!config.roles().contains(Role.CONTROLLER)) {
+      return shard -> {
+        throw new IOException("Node " + config.nodeId() + " is not a controller");
+      };
+    }
+    return new RocksDbStoreFactory(
+        dataDirectory.resolve(DataDirectory.STATE_DIRECTORY),
+        RocksDbStoreFactory.DEFAULT_MEMORY_BYTES);
+  }
+
+  private static long getCpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
+  private static void haltProcess(Throwable failure) {
+    try {
+      LOG.error("Fatal error", failure);
+      LOG.error("Halting: {}", failure.toString());
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
