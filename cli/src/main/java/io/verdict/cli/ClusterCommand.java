@@ -85,7 +85,8 @@ final class ClusterCommand {
       name = "start",
       description = "Start a cluster, or restart the one in DIR, and return when it serves.")
   static final class Start extends Action {
-    private static final LocalCluster.Layout DEFAULT = new LocalCluster.Layout(3, 3, 9092, Map.of());
+    private static final LocalCluster.Layout DEFAULT =
+        new LocalCluster.Layout(3, 3, 9092, Map.of());
 
     @Option(names = "--controllers", paramLabel = "N", description = "Default: 3.")
     @Nullable Integer controllerCount;

@@ -2,16 +2,16 @@ package io.verdict.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.Setting;
 import io.verdict.server.node.Settings;
-import io.verdict.server.node.NodeConfig;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.management.ManagementFactory;
@@ -80,11 +80,11 @@ record LocalCluster(List<LocalNode> nodes) {
         // Invalid settings must not leave a directory that no later command can read.
         NodeConfig.parseSettings(new Settings(Maps.fromProperties(settings), Map.of()));
         Files.createDirectories(nodeDirectory);
-        try (Writer writer = Files.newBufferedWriter(nodeDirectory.resolve(LocalNode.CONFIG_FILE))) {
+        try (Writer writer =
+            Files.newBufferedWriter(nodeDirectory.resolve(LocalNode.CONFIG_FILE))) {
           settings.store(writer, null);
         }
-        Files.write(
-            nodeDirectory.resolve(LocalNode.JVM_OPTIONS_FILE), createJvmOptions(layout));
+        Files.write(nodeDirectory.resolve(LocalNode.JVM_OPTIONS_FILE), createJvmOptions(layout));
       }
     }
     return readCluster(directory);
@@ -184,12 +184,18 @@ record LocalCluster(List<LocalNode> nodes) {
             .collect(joining(","));
     Properties settings = new Properties();
     Map.of(
-            Setting.NODE_ID, String.valueOf(nodeId),
-            Setting.PROCESS_ROLES, isController ? "controller" : "broker",
-            Setting.CONTROLLERS, controllers,
-            Setting.DATA_DIR, "data",
-            Setting.LISTENER, layout.getAddress(nodeId),
-            Setting.BROKER_RACK, isController ? "" : "rack-" + nodeId % RACK_COUNT)
+            Setting.NODE_ID,
+            String.valueOf(nodeId),
+            Setting.PROCESS_ROLES,
+            isController ? "controller" : "broker",
+            Setting.CONTROLLERS,
+            controllers,
+            Setting.DATA_DIR,
+            "data",
+            Setting.LISTENER,
+            layout.getAddress(nodeId),
+            Setting.BROKER_RACK,
+            isController ? "" : "rack-" + nodeId % RACK_COUNT)
         .forEach((setting, value) -> settings.put(setting.getKey(), value));
     settings.putAll(layout.settings());
     return settings;

@@ -50,7 +50,8 @@ record LocalNode(Path directory, NodeConfig config) {
     }
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
-          .filter(process -> process.info().commandLine().orElse("").contains(getOptionsArgument()));
+          .filter(
+              process -> process.info().commandLine().orElse("").contains(getOptionsArgument()));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -17,7 +17,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
-      // One subcommand per line.
+      ServerCommand.class,
+      ClusterCommand.class,
       TopicCommand.class,
       TransactionCommand.class,
       ConsumeCommand.class,

@@ -1,4 +1,7 @@
-/** Establishes who a node is before it serves: cluster founding, and detection of an empty or old disk. */
+/**
+ * Establishes who a node is before it serves: cluster founding, and detection of an empty or old
+ * disk.
+ */
 @NullMarked
 package io.verdict.server.identity;
 

@@ -1,5 +1,6 @@
 package io.verdict.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.server.controller.BrokerRegistration;
@@ -9,7 +10,6 @@ import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.runtime.ThreadWorkerFactory;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

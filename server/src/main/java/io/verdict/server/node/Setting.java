@@ -8,7 +8,8 @@ public enum Setting {
   NODE_ID(null, "This node's id, from 0 to 65535, unique in the cluster."),
   PROCESS_ROLES(null, "`controller`, `broker`, or both, separated by a comma."),
   CONTROLLERS(null, "Every controller, as `id@host:port`, separated by commas."),
-  DATA_DIR(null, "The data directory, relative to the configuration file. It is created if absent."),
+  DATA_DIR(
+      null, "The data directory, relative to the configuration file. It is created if absent."),
   LISTENER("127.0.0.1:9092", "The address for nodes, native clients and Kafka clients."),
   ADVERTISED_LISTENER("", "The address by which others reach this node. Empty means `listener`."),
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
