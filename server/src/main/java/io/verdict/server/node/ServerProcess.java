@@ -60,7 +60,9 @@ public final class ServerProcess {
           .context()
           .loop()
           .execute(() -> registration.prepareShutdown(HANDOVER_TIMEOUT, handedOver::countDown));
-      Uninterruptibles.awaitUninterruptibly(handedOver, HANDOVER_TIMEOUT);
+      if (!Uninterruptibles.awaitUninterruptibly(handedOver, HANDOVER_TIMEOUT)) {
+        LOG.warn("Leadership was not handed over within {} s", HANDOVER_TIMEOUT.toSeconds());
+      }
     }
     LOG.info("Stopped");
   }
