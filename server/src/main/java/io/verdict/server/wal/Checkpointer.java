@@ -30,7 +30,7 @@ final class Checkpointer {
   private volatile long durableStartPosition;
 
   /** The synced WAL position that starts the next checkpoint; unreachable while one runs. */
-  private volatile long triggerPosition;
+  private volatile long triggerPosition = Long.MAX_VALUE;
 
   // Confined to the loop.
   private boolean running;
@@ -55,7 +55,6 @@ final class Checkpointer {
     this.stores = stores;
     this.config = config;
     this.durableStartPosition = startPosition;
-    this.triggerPosition = startPosition + config.checkpointBytes();
     this.lastStartNanos = loop.getMonotonicNanos();
   }
 
@@ -177,9 +176,14 @@ final class Checkpointer {
     durableStartPosition = startPosition;
     checkpointCount.incrementAndGet();
     checkpointNanos.addAndGet(loop.getMonotonicNanos() - lastStartNanos);
+    armTrigger();
+  }
+
+  /** Sets the WAL position of the next checkpoint. It must be called on the loop. */
+  void armTrigger() {
     // The jitter keeps nodes with equal traffic from checkpointing at the same time.
     long jitterBytes = loop.getRandom().nextLong(config.checkpointBytes() / 3 + 1);
-    triggerPosition = startPosition + config.checkpointBytes() - jitterBytes;
+    triggerPosition = durableStartPosition + config.checkpointBytes() - jitterBytes;
     onWalGrown();
   }
 }

@@ -129,8 +129,7 @@ public final class NodeStorage implements AutoCloseable {
             firstLoop,
             WalFile.openFile(disk, tail.generation()),
             tail.endOffset(),
-            state.position(),
-            config);
+            state.position());
     this.segmentStore =
         new SegmentStore(
             disk,
@@ -167,6 +166,7 @@ public final class NodeStorage implements AutoCloseable {
       stores.get(GroupIds.getLoopIndex(group.groupId(), stores.size())).addLog(group);
     }
     checkFreeSpace();
+    firstLoop.execute(checkpointer::armTrigger);
     firstLoop.execute(this::runMaintenance);
   }
 

@@ -186,6 +186,7 @@ final class StoredLog implements GroupLog {
   public void installSnapshot(Snapshot newSnapshot) {
     logChange(new WalRecord.Install(groupId, newSnapshot));
     discardContents();
+    segments.clear();
     loadState(GroupState.createEmpty(groupId, currentTerm, votedFor, newSnapshot));
   }
 
@@ -204,7 +205,6 @@ final class StoredLog implements GroupLog {
     bufferedHeapBytes = 0;
     budget.removeBytes(ring.removeFrom(ring.getFirstIndex()));
     segments.forEach(store::deleteSegment);
-    segments.clear();
   }
 
   private void logChange(WalRecord walRecord) {
@@ -420,6 +420,7 @@ final class StoredLog implements GroupLog {
 
   @Override
   public void repairEntries(long firstIndex, List<LogEntry> entries) {
+    check(!deleted, "The log of group %s is deleted", groupId);
     for (LogSegment segment : segments) {
       SegmentInfo info = segment.getWrittenInfo();
       long fromIndex = Math.max(firstIndex, info.baseIndex() + 1);

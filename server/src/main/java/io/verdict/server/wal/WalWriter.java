@@ -20,7 +20,7 @@ final class WalWriter {
   /** A frame takes no further batch once it has this size. */
   private static final int FRAME_TARGET_BYTES = 4 << 20;
 
-  private static final int RETAINED_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
   /** A WAL position, and a generation before which no record at or after it is stored. */
   record Location(long generation, long position) {}
@@ -41,7 +41,7 @@ final class WalWriter {
 
   // Confined to the worker.
   private final List<Batch> frameBatches = new ArrayList<>();
-  private final ByteBuffer retainedBuffer;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
   private WalFile file;
   private long fileSize;
   private long offset;
@@ -51,13 +51,7 @@ final class WalWriter {
 
   /** Continues at {@code offset} of {@code file}, where everything up to position is synced. */
   WalWriter(
-      Worker worker,
-      WalFilePool filePool,
-      Clock clock,
-      WalFile file,
-      long offset,
-      long position,
-      StorageConfig config)
+      Worker worker, WalFilePool filePool, Clock clock, WalFile file, long offset, long position)
       throws IOException {
     this.worker = worker;
     this.filePool = filePool;
@@ -67,8 +61,6 @@ final class WalWriter {
     this.offset = offset;
     this.queuedPosition = position;
     this.syncedLocation = new Location(file.getGeneration(), position);
-    this.retainedBuffer =
-        ByteBuffer.allocate(Math.min(RETAINED_BUFFER_BYTES, config.walFileBytes()));
   }
 
   /**
@@ -209,8 +201,10 @@ final class WalWriter {
   }
 
   private ByteBuffer startFrame(int frameBytes) {
-    ByteBuffer frame =
-        frameBytes <= retainedBuffer.capacity() ? retainedBuffer : ByteBuffer.allocate(frameBytes);
+    if (frameBytes > buffer.capacity() && frameBytes <= MAX_RETAINED_BUFFER_BYTES) {
+      buffer = ByteBuffer.allocate(Math.min(2 * frameBytes, MAX_RETAINED_BUFFER_BYTES));
+    }
+    ByteBuffer frame = frameBytes <= buffer.capacity() ? buffer : ByteBuffer.allocate(frameBytes);
     return frame.clear().position(WalFile.FRAME_HEADER_BYTES);
   }
 }

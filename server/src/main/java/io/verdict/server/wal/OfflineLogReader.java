@@ -1,0 +1,113 @@
+package io.verdict.server.wal;
+
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Reads the logs of a stopped node without changing its files. */
+public final class OfflineLogReader {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final Disk disk;
+  private final long walPosition;
+  private final SortedMap<Integer, GroupState> groups = new TreeMap<>();
+
+  /**
+   * One stored log.
+   *
+   * @param baseIndex the index before its first entry
+   * @param commitIndex an index that is known to be committed; later entries may be too
+   * @param snapshot its latest snapshot
+   */
+  public record LogSummary(
+      int groupId,
+      long currentTerm,
+      int votedFor,
+      long baseIndex,
+      long commitIndex,
+      long lastIndex,
+      Snapshot snapshot) {}
+
+  /** Receives entries in index order. */
+  @FunctionalInterface
+  public interface EntryVisitor {
+    /** Returns whether to continue. */
+    boolean visitEntry(long index, LogEntry entry);
+  }
+
+  private OfflineLogReader(Disk disk, Recovery.Result state) {
+    this.disk = disk;
+    this.walPosition = state.position();
+    state.groups().forEach(group -> groups.put(group.groupId(), group));
+  }
+
+  /** Loads the checkpoint and the WAL, and fails as {@link NodeStorage#open} would. */
+  public static OfflineLogReader open(Disk disk) throws IOException {
+    return new OfflineLogReader(disk, Recovery.readState(disk));
+  }
+
+  public long getWalPosition() {
+    return walPosition;
+  }
+
+  /** Returns the logs in the order of their group ids. */
+  public List<LogSummary> getLogs() {
+    return groups.values().stream().map(OfflineLogReader::summarizeLog).toList();
+  }
+
+  /**
+   * Visits a group's entries from {@code firstIndex}, or from its first retained entry if later.
+   *
+   * @throws CorruptStorageException on reaching a corrupt entry
+   */
+  public void readEntries(int groupId, long firstIndex, EntryVisitor visitor) throws IOException {
+    GroupState group = groups.get(groupId);
+    if (group == null) {
+      throw new IllegalArgumentException("This node stores no log for group " + groupId);
+    }
+    for (SegmentInfo segment : group.segments()) {
+      long index = Math.max(firstIndex, segment.baseIndex() + 1);
+      while (index <= segment.getLastIndex()) {
+        for (LogEntry entry : readFromSegment(segment, index)) {
+          if (!visitor.visitEntry(index++, entry)) {
+            return;
+          }
+        }
+      }
+    }
+    long index = group.snapshot().index();
+    for (LogEntry entry : group.entries()) {
+      if (++index >= firstIndex && !visitor.visitEntry(index, entry)) {
+        return;
+      }
+    }
+  }
+
+  private List<LogEntry> readFromSegment(SegmentInfo segment, long firstIndex) throws IOException {
+    if (!disk.exists(segment.getPath())) {
+      throw new CorruptStorageException(segment.getPath() + " is missing");
+    }
+    try (SegmentFile file = new SegmentFile(disk, segment)) {
+      return file.readEntries(new ReadTarget(ReadTarget.Kind.INDEX, firstIndex), READ_BYTES, 0)
+          .entries();
+    } catch (SegmentFile.CorruptRangeException e) {
+      throw new CorruptStorageException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private static LogSummary summarizeLog(GroupState group) {
+    long snapshotIndex = group.snapshot().index();
+    return new LogSummary(
+        group.groupId(),
+        group.currentTerm(),
+        group.votedFor(),
+        group.segments().isEmpty() ? snapshotIndex : group.segments().get(0).baseIndex(),
+        group.commitIndex(),
+        snapshotIndex + group.entries().size(),
+        group.snapshot());
+  }
+}
