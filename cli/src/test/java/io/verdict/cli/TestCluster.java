@@ -1,0 +1,68 @@
+package io.verdict.cli;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.verdict.client.VerdictAdmin;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster of real processes on free ports, which is killed and deleted when it is closed. */
+record TestCluster(Path directory, LocalCluster processes) implements AutoCloseable {
+  record CommandResult(int exitCode, String output, String error) {}
+
+  static TestCluster startCluster(int controllerCount, int brokerCount) throws IOException {
+    return startCluster(controllerCount, brokerCount, Map.of());
+  }
+
+  static TestCluster startCluster(
+      int controllerCount, int brokerCount, Map<String, String> settings) throws IOException {
+    Path directory = Files.createTempDirectory("verdict-test-");
+    int basePort = FreePorts.findRange(controllerCount + brokerCount);
+    LocalCluster processes =
+        LocalCluster.createNodes(
+            directory, new LocalCluster.Layout(controllerCount, brokerCount, basePort, settings));
+    processes.startCluster();
+    return new TestCluster(directory, processes);
+  }
+
+  /** Runs a command line in this JVM. */
+  static CommandResult runCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        Verdict.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(arguments);
+    return new CommandResult(exitCode, output.toString(), error.toString());
+  }
+
+  /** Runs a client command against this cluster. */
+  CommandResult runClientCommand(String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addAll(List.of("--bootstrap-server", processes.getBootstrapServers()));
+    return runCommand(command.toArray(String[]::new));
+  }
+
+  /** Returns a modifiable map with {@code bootstrap.servers}, for native and Kafka clients. */
+  Map<String, Object> createClientProperties() {
+    return new HashMap<>(Map.of("bootstrap.servers", processes.getBootstrapServers()));
+  }
+
+  VerdictAdmin openAdmin() {
+    return VerdictAdmin.open(createClientProperties());
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.killCluster();
+    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}
