@@ -34,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClient implements ClusterView, AutoCloseable {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
-  private static final long QUORUM_EVIDENCE_NANOS = MILLISECONDS.toNanos(2_000);
+
+  /** Long enough to span an election, so that only the loss of a majority causes refusals. */
+  private static final long QUORUM_EVIDENCE_NANOS = MILLISECONDS.toNanos(2_400);
 
   /** The controllers may have moved if all are silent for this long. */
   private static final long BOOTSTRAP_AGAIN_NANOS = MILLISECONDS.toNanos(3_000);
@@ -199,7 +201,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
       if (leadership.term() >= leader.term) {
-        leader.quorumExpiryNanos = lastContactNanos + QUORUM_EVIDENCE_NANOS;
+        leader.quorumExpiryNanos =
+            lastContactNanos
+                + QUORUM_EVIDENCE_NANOS
+                - MILLISECONDS.toNanos(leadership.quorumAgeMillis());
       }
       if (leadership.term() > leader.term) {
         leader.term = leadership.term();

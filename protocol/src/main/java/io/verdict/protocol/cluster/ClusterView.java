@@ -25,8 +25,8 @@ public interface ClusterView {
   int getLeaderId(int groupId);
 
   /**
-   * For the metadata log or a shard, returns whether its leader has shown within the last 2 s that
-   * it has a quorum. For a partition, returns whether a majority of its replicas is alive.
+   * For the metadata log or a shard, returns whether its leader has shown within the last 2.4 s
+   * that it has a quorum. For a partition, returns whether a majority of its replicas is alive.
    */
   boolean hasQuorum(int groupId);
 

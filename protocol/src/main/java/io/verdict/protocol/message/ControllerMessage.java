@@ -39,14 +39,18 @@ public sealed interface ControllerMessage extends Message {
   /**
    * Sent periodically, and at once when the controller gains a leadership.
    *
-   * @param leaderships the elected groups that the sender leads with a quorum
+   * @param leaderships the elected groups that the sender leads
    */
   @Tag(6)
   record Announcement(long metadataVersion, List<Leadership> leaderships)
       implements ControllerMessage {}
 
-  /** The sender's leadership of the metadata log or of a shard. */
-  record Leadership(int groupId, long term) {}
+  /**
+   * The sender's leadership of the metadata log or of a shard.
+   *
+   * @param quorumAgeMillis how long ago a majority last confirmed it
+   */
+  record Leadership(int groupId, long term, long quorumAgeMillis) {}
 
   /**
    * Advances a subscriber's metadata to {@code version}.

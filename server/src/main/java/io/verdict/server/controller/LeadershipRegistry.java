@@ -13,18 +13,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The elected groups that one controller node leads. Their loops write it, and the loop that
- * announces them to subscribers reads it.
+ * The elected groups that one controller node leads, each with the time at which a majority last
+ * confirmed that. The groups' loops write it, and the loop that announces them reads it.
  */
 public final class LeadershipRegistry {
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long CONFIRMATION_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
 
-  /** A loop that has stopped polling provides no evidence of a quorum. */
-  private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(500);
+  private record Confirmation(long term, long timeNanos) {}
 
-  private record Observation(long term, long timeNanos) {}
-
-  private final AtomicReferenceArray<@Nullable Observation> observations =
+  private final AtomicReferenceArray<@Nullable Confirmation> confirmations =
       new AtomicReferenceArray<>(GroupIds.FIRST_PARTITION);
   private volatile Runnable gainListener = () -> {};
 
@@ -34,7 +31,9 @@ public final class LeadershipRegistry {
    */
   public Consumer<Replica> createListener(EventLoop loop) {
     return replica -> {
-      pollReplica(loop, replica, replica.getTerm());
+      // A new leader has just committed an entry, which shows its quorum.
+      recordConfirmation(
+          loop, replica, new Confirmation(replica.getTerm(), loop.getMonotonicNanos()));
       gainListener.run();
     };
   }
@@ -46,24 +45,33 @@ public final class LeadershipRegistry {
 
   List<Leadership> getLeaderships(long nowNanos) {
     List<Leadership> leaderships = new ArrayList<>();
-    for (int groupId = 0; groupId < observations.length(); groupId++) {
-      Observation observation = observations.get(groupId);
-      if (observation != null && nowNanos - observation.timeNanos <= MAX_AGE_NANOS) {
-        leaderships.add(new Leadership(groupId, observation.term));
+    for (int groupId = 0; groupId < confirmations.length(); groupId++) {
+      Confirmation confirmation = confirmations.get(groupId);
+      if (confirmation != null) {
+        long ageMillis = Math.max(0, nowNanos - confirmation.timeNanos) / 1_000_000;
+        leaderships.add(new Leadership(groupId, confirmation.term, ageMillis));
       }
     }
     return leaderships;
   }
 
-  private void pollReplica(EventLoop loop, Replica replica, long term) {
-    if (replica.isLeader() && replica.getTerm() != term) {
-      return; // The later term has its own polling.
-    }
-    boolean hasQuorum = replica.isLeader() && replica.hasQuorum();
-    observations.set(
-        replica.getGroupId(), hasQuorum ? new Observation(term, loop.getMonotonicNanos()) : null);
-    if (replica.isLeader()) {
-      loop.schedule(POLL_INTERVAL_NANOS, () -> pollReplica(loop, replica, term));
-    }
+  private void recordConfirmation(EventLoop loop, Replica replica, Confirmation confirmation) {
+    confirmations.set(replica.getGroupId(), confirmation);
+    loop.schedule(
+        CONFIRMATION_INTERVAL_NANOS, () -> requestConfirmation(loop, replica, confirmation));
+  }
+
+  private void requestConfirmation(EventLoop loop, Replica replica, Confirmation previous) {
+    Confirmation next = new Confirmation(previous.term, loop.getMonotonicNanos());
+    replica.confirmLeadership(
+        confirmed -> {
+          if (confirmed && replica.getTerm() == previous.term) {
+            // A majority that answers but cannot commit is no quorum.
+            recordConfirmation(loop, replica, replica.hasQuorum() ? next : previous);
+          } else {
+            // Fails if the replica has gained a later term, which has its own confirmations.
+            confirmations.compareAndSet(replica.getGroupId(), previous, null);
+          }
+        });
   }
 }

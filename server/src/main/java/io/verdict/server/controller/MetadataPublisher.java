@@ -82,7 +82,8 @@ final class MetadataPublisher {
     long nowNanos = loop.getMonotonicNanos();
     List<Leadership> previous = leaderships;
     leaderships = registry.getLeaderships(nowNanos);
-    boolean gainedLeadership = !previous.containsAll(leaderships);
+    boolean gainedLeadership =
+        leaderships.stream().anyMatch(current -> !containsTerm(previous, current));
     subscribers.forEach(
         (connection, subscriber) -> {
           if (gainedLeadership) {
@@ -90,6 +91,13 @@ final class MetadataPublisher {
           }
           publishTo(connection, subscriber, nowNanos);
         });
+  }
+
+  private static boolean containsTerm(List<Leadership> leaderships, Leadership expected) {
+    return leaderships.stream()
+        .anyMatch(
+            leadership ->
+                leadership.groupId() == expected.groupId() && leadership.term() == expected.term());
   }
 
   /** A subscriber that reads slowly is skipped, and later gets a snapshot if it fell far behind. */
