@@ -231,10 +231,7 @@ final class CheckoutChecker {
   /** Returns the first answer that says that some attempt committed. */
   private static @Nullable Answer findCommittedAnswer(List<Answer> answers) {
     for (Answer answer : answers) {
-      Result result = answer.result();
-      if (result == Result.COMMITTED
-          || result == Result.KEY_COMMITTED
-          || result == Result.DUPLICATE_KEY) {
+      if (answer.result().isCheckoutCommitted()) {
         return answer;
       }
     }

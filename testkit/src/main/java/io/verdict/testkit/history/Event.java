@@ -188,6 +188,11 @@ public sealed interface Event {
     /** The attempt was refused before anything was sent. */
     REFUSED,
     /** The call threw an exception. */
-    ERROR
+    ERROR;
+
+    /** Returns whether it says that some attempt of the checkout committed. */
+    public boolean isCheckoutCommitted() {
+      return this == COMMITTED || this == KEY_COMMITTED || this == DUPLICATE_KEY;
+    }
   }
 }

@@ -62,6 +62,10 @@ public final class HistoryWriter implements Consumer<Event>, Closeable {
     }
   }
 
+  public long getEventCount() {
+    return eventCount;
+  }
+
   /** Returns the manifest's entry for the events that have been recorded. */
   public FileHistory.Stream describeStream(ClockMapping clock) {
     return new FileHistory.Stream(file.getFileName().toString(), eventCount, clock);

@@ -1,0 +1,127 @@
+package io.verdict.testkit.workload;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.verdict.testkit.history.Event.Delivery;
+import io.verdict.testkit.workload.Workload.KeyDistribution;
+import io.verdict.testkit.workload.Workload.Topic;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and recognizes the records of one run; thread-safe. A value is a checksum, the run id,
+ * the checkout id, the attempt and the record index, followed by incompressible bytes.
+ */
+final class Payloads {
+  static final int HEADER_BYTES = 28;
+  static final int MAX_VALUE_BYTES = 4 << 20;
+
+  private static final int RUN_ID_POSITION = 4;
+
+  private final Workload workload;
+  private final long runId;
+  private final String namePrefix;
+  private final List<WeightedSampler> keySamplers = new ArrayList<>();
+  private final byte[] randomBytes = new byte[2 * MAX_VALUE_BYTES];
+
+  Payloads(Workload workload, long runId) {
+    this.workload = workload;
+    this.runId = runId;
+    namePrefix = createNamePrefix(runId);
+    new SplittableRandom(workload.seed()).nextBytes(randomBytes);
+    for (Topic topic : workload.topics()) {
+      int rankCount = topic.keyDistribution() == KeyDistribution.ZIPF ? topic.keyCount() : 1;
+      keySamplers.add(
+          WeightedSampler.createZipf(IntStream.range(0, rankCount), topic.keyExponent()));
+    }
+  }
+
+  /** Keys and ids start with the run id, so that runs can share a cluster. */
+  static String createNamePrefix(long runId) {
+    return "bench-" + Long.toUnsignedString(runId, Character.MAX_RADIX) + "-";
+  }
+
+  String createName(String suffix) {
+    return namePrefix + suffix;
+  }
+
+  /** Returns the idempotency key. */
+  String createOrderId(long checkoutId) {
+    return namePrefix + checkoutId;
+  }
+
+  /** Returns records that differ between the attempts of a checkout in their headers only. */
+  List<ProducerRecord<byte[], byte[]>> createRecords(long checkoutId, int attempt, String orderId) {
+    SplittableRandom random = new SplittableRandom(((long) workload.seed() << 40) ^ checkoutId);
+    byte[] orderKey = orderId.getBytes(US_ASCII);
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>(workload.topics().size());
+    for (int topicIndex = 0; topicIndex < workload.topics().size(); topicIndex++) {
+      Topic topic = workload.topics().get(topicIndex);
+      for (int count = topic.recordCount().drawValue(random); count > 0; count--) {
+        byte[] key =
+            switch (topic.keyDistribution()) {
+              case ORDER -> orderKey;
+              case UNIFORM -> createProductKey(random.nextInt(topic.keyCount()));
+              case ZIPF -> createProductKey(keySamplers.get(topicIndex).drawIndex(random));
+            };
+        ByteBuffer value = ByteBuffer.allocate(topic.valueBytes().drawValue(random));
+        value.position(RUN_ID_POSITION);
+        value.putLong(runId).putLong(checkoutId).putInt(attempt).putInt(records.size());
+        value.put(randomBytes, random.nextInt(MAX_VALUE_BYTES), value.remaining());
+        value.putInt(0, computeChecksum(topicIndex, key, value.array()));
+        records.add(new ProducerRecord<>(topic.name(), key, value.array()));
+      }
+    }
+    return records;
+  }
+
+  /**
+   * Returns null for a record that is not of this run. If corruption made it look so, the checker
+   * reports the original as lost.
+   */
+  @Nullable Delivery parseDelivery(
+      ConsumerRecord<byte[], byte[]> record,
+      int topicIndex,
+      int reader,
+      int consumer,
+      long timeNanos) {
+    byte[] bytes = record.value();
+    if (bytes == null || bytes.length < HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer value = ByteBuffer.wrap(bytes);
+    int checksum = value.getInt();
+    if (value.getLong() != runId) {
+      return null;
+    }
+    return new Delivery(
+        timeNanos,
+        value.getLong(),
+        value.getInt(),
+        value.getInt(),
+        reader,
+        consumer,
+        topicIndex,
+        record.partition(),
+        record.offset(),
+        record.key() != null && checksum == computeChecksum(topicIndex, record.key(), bytes));
+  }
+
+  private static byte[] createProductKey(int productIndex) {
+    return ("product-" + productIndex).getBytes(US_ASCII);
+  }
+
+  private static int computeChecksum(int topicIndex, byte[] key, byte[] value) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key);
+    checksum.update(value, RUN_ID_POSITION, value.length - RUN_ID_POSITION);
+    return (int) checksum.getValue() + topicIndex;
+  }
+}

@@ -1,0 +1,74 @@
+package io.verdict.testkit.workload;
+
+import io.verdict.testkit.history.ClockMapping;
+import io.verdict.testkit.history.FileHistory;
+import io.verdict.testkit.workload.ControlMessage.ClockReading;
+import io.verdict.testkit.workload.ControlMessage.Done;
+import io.verdict.testkit.workload.ControlMessage.Finish;
+import io.verdict.testkit.workload.ControlMessage.Finished;
+import io.verdict.testkit.workload.ControlMessage.Hello;
+import io.verdict.testkit.workload.ControlMessage.ReadClock;
+import io.verdict.testkit.workload.ControlMessage.Start;
+import io.verdict.testkit.workload.ControlMessage.StreamSize;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The leader's view of one load process. */
+final class ProcessLink implements Closeable {
+  /** What a process returns at the end of a run. */
+  record Results(List<FileHistory.Stream> streams, Map<String, Long> reasonCounts) {}
+
+  final Hello hello;
+
+  private final ControlChannel channel;
+  private final ClockSynchronizer clock = new ClockSynchronizer();
+
+  ProcessLink(ControlChannel channel, Hello hello) {
+    this.channel = channel;
+    this.hello = hello;
+  }
+
+  String getName() {
+    return "agent-" + hello.agentIndex() + "-process-" + hello.processIndex();
+  }
+
+  <T extends ControlMessage> T sendRequest(ControlMessage request, Class<T> responseType)
+      throws IOException {
+    channel.sendMessage(request);
+    return channel.receiveMessage(responseType);
+  }
+
+  ProcessLink sampleClock(int sampleCount) throws IOException {
+    for (int count = 0; count < sampleCount; count++) {
+      long requestNanos = System.nanoTime();
+      long remoteNanos = sendRequest(new ReadClock(), ClockReading.class).timeNanos();
+      clock.addSample(requestNanos, remoteNanos, System.nanoTime());
+    }
+    return this;
+  }
+
+  Done startLoad(long originNanos) throws IOException {
+    return sendRequest(new Start(clock.toRemoteNanos(originNanos)), Done.class);
+  }
+
+  Results collectResults(Path directory, long originNanos) throws IOException {
+    ClockMapping mapping = clock.createMapping(originNanos);
+    Finished finished = sendRequest(new Finish(), Finished.class);
+    List<FileHistory.Stream> streams = new ArrayList<>();
+    for (StreamSize size : finished.streams()) {
+      String fileName = getName() + "-stream-" + streams.size() + ".history";
+      channel.receiveFile(directory.resolve(fileName), size.byteCount());
+      streams.add(new FileHistory.Stream(fileName, size.eventCount(), mapping));
+    }
+    return new Results(streams, finished.reasonCounts());
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

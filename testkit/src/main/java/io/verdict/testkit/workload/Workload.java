@@ -1,0 +1,240 @@
+package io.verdict.testkit.workload;
+
+import io.verdict.protocol.PropertiesFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * A validated workload file. docs/benchmarking.md describes its keys.
+ *
+ * @param entries the text that it was parsed from, for other processes
+ * @param duration the measured time, which follows the warm-up
+ */
+public record Workload(
+    Map<String, String> entries,
+    int seed,
+    RateSchedule rate,
+    Duration warmup,
+    Duration duration,
+    List<Topic> topics,
+    Map<String, String> topicProperties,
+    Map<String, String> clientProperties,
+    Producers producers,
+    Checkouts checkouts,
+    Consumers consumers) {
+
+  /** What each checkout writes to one topic. */
+  public record Topic(
+      String name,
+      int partitionCount,
+      Range recordCount,
+      Range valueBytes,
+      KeyDistribution keyDistribution,
+      int keyCount,
+      double keyExponent) {}
+
+  /** How a record's key is chosen. */
+  public enum KeyDistribution {
+    /** The checkout's order id. */
+    ORDER,
+    UNIFORM,
+    ZIPF
+  }
+
+  /** A uniform distribution, with both bounds included. */
+  public record Range(int min, int max) {
+    static Range parse(String text, int lowerLimit, int upperLimit) {
+      List<String> bounds = Settings.splitList(text, "-");
+      if (bounds.size() > 2) {
+        throw new IllegalArgumentException("expected a number or MIN-MAX");
+      }
+      int min = Settings.parseInt(bounds.get(0), lowerLimit, upperLimit);
+      return new Range(min, Settings.parseInt(bounds.get(bounds.size() - 1), min, upperLimit));
+    }
+
+    int drawValue(RandomGenerator random) {
+      return min == max ? min : random.nextInt(min, max + 1);
+    }
+  }
+
+  /** The producer instances; {@code skew} is the Zipf exponent of their shares of the load. */
+  public record Producers(
+      int count,
+      double skew,
+      int maxInFlight,
+      double replacementsPerSecond,
+      Map<String, String> properties) {}
+
+  /** What the application does with a checkout. Fractions are of all checkouts. */
+  public record Checkouts(
+      boolean isKeyed,
+      double abortFraction,
+      double abandonFraction,
+      double duplicateFraction,
+      double lookupFraction,
+      int flushCount,
+      Duration thinkTime,
+      Duration transactionTimeout,
+      Duration retryTimeout,
+      Duration retryBackoff,
+      Duration maxRetryBackoff) {}
+
+  /** Each of {@code readerCount} readers receives every record, with several consumers. */
+  public record Consumers(
+      int readerCount,
+      int countPerReader,
+      ConsumerMode mode,
+      Duration pollInterval,
+      Map<String, String> properties) {}
+
+  /** How consumers get their partitions. */
+  public enum ConsumerMode {
+    ASSIGN,
+    GROUP
+  }
+
+  /** Reads a workload file; {@code overrides} replace its entries. */
+  public static Workload readFile(Path file, Map<String, String> overrides) throws IOException {
+    Map<String, String> entries = new TreeMap<>(PropertiesFile.readEntries(file));
+    overrides.forEach(
+        (key, value) -> entries.put(key.strip().toLowerCase(Locale.ROOT), value.strip()));
+    return parse(entries);
+  }
+
+  /**
+   * Parses entries that have lower-case keys.
+   *
+   * @throws IllegalArgumentException if a key is unknown or a value is invalid
+   */
+  public static Workload parse(Map<String, String> entries) {
+    Settings settings = new Settings(entries);
+    Map<String, String> topicProperties = settings.takeProperties("topic.property.");
+    // Retention deletes whole segments, so they must be rolled for a long run not to fill the disk.
+    topicProperties.putIfAbsent("retention.ms", "90000");
+    topicProperties.putIfAbsent("segment.ms", "60000");
+    Workload workload =
+        new Workload(
+            Collections.unmodifiableMap(new TreeMap<>(entries)),
+            settings.takeInt("seed", 1, 0, Integer.MAX_VALUE),
+            settings.takeValue("rate", "1000", RateSchedule::parse),
+            takeSeconds(settings, "warmup", "0s", 0),
+            takeSeconds(settings, "duration", "30s", 1),
+            settings.takeValue("topics", "", Workload::parseTopicNames).stream()
+                .map(name -> takeTopic(settings, name))
+                .toList(),
+            topicProperties,
+            settings.takeProperties("client.property."),
+            takeProducers(settings),
+            takeCheckouts(settings),
+            takeConsumers(settings));
+    settings.rejectUnknownKeys();
+    workload.checkCombinations();
+    return workload;
+  }
+
+  /** Returns the time during which checkouts arrive. */
+  public Duration getLoadDuration() {
+    return warmup.plus(duration);
+  }
+
+  private void checkCombinations() {
+    require(
+        topics.stream().anyMatch(topic -> topic.recordCount().min() > 0),
+        "some topic needs records of at least 1");
+    require(
+        checkouts.abortFraction() + checkouts.abandonFraction() < 1,
+        "abort.percent + abandon.percent must be below 100");
+    require(
+        checkouts.isKeyed() || checkouts.duplicateFraction() == 0,
+        "duplicate.percent needs idempotency.keys = true");
+    require(checkouts.transactionTimeout().toMillis() > 0, "transaction.timeout is below 1ms");
+    require(checkouts.retryBackoff().toMillis() > 0, "retry.backoff is below 1ms");
+    require(
+        checkouts.retryBackoff().compareTo(checkouts.maxRetryBackoff()) <= 0,
+        "retry.backoff exceeds retry.backoff.max");
+    require(
+        consumers.countPerReader() <= topics.stream().mapToLong(Topic::partitionCount).sum(),
+        "consumers exceeds the number of partitions");
+  }
+
+  static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException("Invalid workload: " + message);
+    }
+  }
+
+  private static Duration takeSeconds(
+      Settings settings, String key, String defaultValue, int minSeconds) {
+    Duration duration = settings.takeDuration(key, defaultValue);
+    require(
+        duration.toNanosPart() == 0 && duration.toSeconds() >= minSeconds,
+        key + " must be whole seconds, at least " + minSeconds);
+    return duration;
+  }
+
+  private static List<String> parseTopicNames(String text) {
+    List<String> names = Settings.splitList(text, ",");
+    if (!names.stream().allMatch(name -> name.matches("[\\w.-]{1,249}"))
+        || names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
+            < names.size()) {
+      throw new IllegalArgumentException("expected distinct topic names, separated by commas");
+    }
+    return names;
+  }
+
+  private static Topic takeTopic(Settings settings, String name) {
+    String prefix = "topic." + name + ".";
+    return new Topic(
+        name,
+        settings.takeInt(prefix + "partitions", 1, 1, 100_000),
+        settings.takeValue(prefix + "records", "1", text -> Range.parse(text, 0, 10_000)),
+        settings.takeValue(
+            prefix + "value.bytes",
+            "256",
+            text -> Range.parse(text, Payloads.HEADER_BYTES, Payloads.MAX_VALUE_BYTES)),
+        settings.takeChoice(
+            prefix + "key.distribution", "order", List.of(KeyDistribution.values())),
+        settings.takeInt(prefix + "key.count", 1_000_000, 1, 10_000_000),
+        settings.takeNumber(prefix + "key.exponent", 1, 10));
+  }
+
+  private static Producers takeProducers(Settings settings) {
+    return new Producers(
+        settings.takeInt("producers", 1, 1, 100_000),
+        settings.takeNumber("producer.skew", 0, 10),
+        settings.takeInt("producer.max.in.flight", 1000, 1, 100_000),
+        settings.takeNumber("producer.replacements.per.second", 0, 10_000),
+        settings.takeProperties("producer.property."));
+  }
+
+  private static Checkouts takeCheckouts(Settings settings) {
+    return new Checkouts(
+        settings.takeBoolean("idempotency.keys", true),
+        settings.takePercent("abort.percent"),
+        settings.takePercent("abandon.percent"),
+        settings.takePercent("duplicate.percent"),
+        settings.takePercent("lookup.percent"),
+        settings.takeInt("flush.count", 0, 0, 10_000),
+        settings.takeDuration("think.time", "0s"),
+        settings.takeDuration("transaction.timeout", "10s"),
+        settings.takeDuration("retry.timeout", "30s"),
+        settings.takeDuration("retry.backoff", "10ms"),
+        settings.takeDuration("retry.backoff.max", "250ms"));
+  }
+
+  private static Consumers takeConsumers(Settings settings) {
+    return new Consumers(
+        settings.takeInt("readers", 1, 1, 100),
+        settings.takeInt("consumers", 1, 1, 10_000),
+        settings.takeChoice("consumer.mode", "assign", List.of(ConsumerMode.values())),
+        settings.takeDuration("consumer.poll.interval", "0s"),
+        settings.takeProperties("consumer.property."));
+  }
+}
