@@ -22,6 +22,8 @@ import picocli.CommandLine.ScopeType;
       TopicCommand.class,
       TransactionCommand.class,
       ConsumeCommand.class,
+      BenchCommand.class,
+      CheckCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Verdict {

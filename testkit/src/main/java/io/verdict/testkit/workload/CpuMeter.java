@@ -11,13 +11,13 @@ final class CpuMeter {
   private long lastTimeNanos;
   private long usedCpuNanos;
 
-  /** A process that is first seen after the first reading counts from its start. */
+  /** A process counts from its first reading, so a restarted one lacks its start-up time. */
   void addReadings(long timeNanos, Map<Long, Long> cpuNanosByProcess) {
     cpuNanosByProcess.forEach(
         (process, cpuNanos) -> {
           Long previousNanos = lastCpuNanos.put(process, cpuNanos);
-          if (hasReadings) {
-            usedCpuNanos += cpuNanos - (previousNanos == null ? 0 : previousNanos);
+          if (previousNanos != null) {
+            usedCpuNanos += cpuNanos - previousNanos;
           }
         });
     if (!hasReadings) {

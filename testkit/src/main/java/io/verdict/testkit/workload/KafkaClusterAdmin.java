@@ -25,9 +25,7 @@ final class KafkaClusterAdmin implements ClusterAdmin {
                         .orElseThrow(
                             () -> new IllegalArgumentException("No process has server pid " + pid)))
             .toList();
-    Map<String, Object> config = new HashMap<>(workload.clientProperties());
-    config.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, options.bootstrapServers());
-    admin = Admin.create(config);
+    admin = Admin.create(workload.createClientConfig(options.bootstrapServers()));
   }
 
   @Override

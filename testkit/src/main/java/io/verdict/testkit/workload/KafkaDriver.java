@@ -47,15 +47,13 @@ final class KafkaDriver implements Driver {
 
   @Override
   public CompletableFuture<Producer> openProducer(String transactionalId) {
-    Map<String, Object> config = new HashMap<>();
-    config.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    Map<String, Object> config = workload.createClientConfig(bootstrapServers);
     config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     config.put(
         ProducerConfig.TRANSACTION_TIMEOUT_CONFIG,
         (int) workload.checkouts().transactionTimeout().toMillis());
     config.put(ProducerConfig.LINGER_MS_CONFIG, 0);
     config.put(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
-    config.putAll(workload.clientProperties());
     config.putAll(workload.producers().properties());
     SerialProducer producer = new SerialProducer(config);
     SerialProducer previous = latestInstances.put(transactionalId, producer);

@@ -68,8 +68,7 @@ final class RecordConsumer implements Runnable {
 
   static KafkaConsumer<byte[], byte[]> createKafkaConsumer(
       Workload workload, String bootstrapServers, @Nullable String groupId) {
-    Map<String, Object> config = new HashMap<>();
-    config.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    Map<String, Object> config = workload.createClientConfig(bootstrapServers);
     config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
@@ -79,7 +78,6 @@ final class RecordConsumer implements Runnable {
     if (groupId != null) {
       config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
     }
-    config.putAll(workload.clientProperties());
     config.putAll(workload.consumers().properties());
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }

@@ -144,6 +144,13 @@ public record Workload(
     return warmup.plus(duration);
   }
 
+  /** Returns a modifiable configuration with the properties that all clients share. */
+  Map<String, Object> createClientConfig(String bootstrapServers) {
+    Map<String, Object> config = new TreeMap<>(clientProperties);
+    config.put("bootstrap.servers", bootstrapServers);
+    return config;
+  }
+
   private void checkCombinations() {
     require(
         topics.stream().anyMatch(topic -> topic.recordCount().min() > 0),
