@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.protocol.PropertiesFile;
 import io.verdict.protocol.net.Address;
 import io.verdict.testkit.workload.Benchmark;
 import io.verdict.testkit.workload.BenchmarkOptions;
@@ -9,7 +10,6 @@ import io.verdict.testkit.workload.FaultSchedule;
 import io.verdict.testkit.workload.Progress;
 import io.verdict.testkit.workload.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--workload", required = true, paramLabel = "FILE", description = "The workload.")
   Path workloadFile;
 
-  @Option(
-      names = "--bootstrap-server",
-      required = true,
-      paramLabel = "HOST:PORT",
-      description = "Brokers, separated by commas.")
-  String bootstrapServers;
+  @Mixin ClientOptions client;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a workload entry.")
   Map<String, String> overrides = new LinkedHashMap<>();
@@ -104,7 +100,16 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    Workload workload = Workload.readFile(workloadFile, overrides);
+    String bootstrapServers =
+        Objects.requireNonNull(client.readProperties().get("bootstrap.servers"));
+    Map<String, String> entries = new LinkedHashMap<>();
+    if (client.configFile != null) {
+      // The other commands' short timeouts do not suit a benchmark, so only the file counts.
+      PropertiesFile.readEntries(client.configFile)
+          .forEach((key, value) -> entries.put(Workload.CLIENT_PROPERTY_PREFIX + key, value));
+    }
+    entries.putAll(overrides);
+    Workload workload = Workload.readFile(workloadFile, entries);
     BenchmarkOptions options =
         new BenchmarkOptions(
             bootstrapServers,

@@ -3,7 +3,6 @@ package io.verdict.testkit.history;
 import io.verdict.testkit.history.Event.Answer;
 import io.verdict.testkit.history.Event.Begin;
 import io.verdict.testkit.history.Event.Call;
-import io.verdict.testkit.history.Event.CheckoutEvent;
 import io.verdict.testkit.history.Event.CommitCall;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Flush;
@@ -31,7 +30,7 @@ final class Attempt {
     this.begin = begin;
   }
 
-  void addEvent(CheckoutEvent event) {
+  void addEvent(Event event) {
     if (event instanceof Delivery delivery) {
       deliveries.add(delivery);
     } else if (event instanceof Flush flush) {

@@ -6,7 +6,6 @@ import io.verdict.testkit.history.Event.Answer;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Arrival;
 import io.verdict.testkit.history.Event.Begin;
-import io.verdict.testkit.history.Event.CheckoutEvent;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Result;
 import java.util.ArrayList;
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The second pass: joins the events of each checkout and checks its attempts and its key. */
 final class CheckoutChecker {
-  private static final Comparator<CheckoutEvent> TIME_ORDER =
-      Comparator.comparingLong(CheckoutEvent::timeNanos);
+  private static final Comparator<Event> TIME_ORDER = Comparator.comparingLong(Event::timeNanos);
 
   private final Findings findings;
   private final AnswerChecker answerChecker;
@@ -56,27 +54,26 @@ final class CheckoutChecker {
 
   /** Checks a bucket, which holds all the events of its checkouts. */
   void checkBucket(List<Event> events) {
-    var eventsByCheckout = new Long2ObjectHashMap<List<CheckoutEvent>>();
-    List<List<CheckoutEvent>> checkouts = new ArrayList<>();
+    var eventsByCheckout = new Long2ObjectHashMap<List<Event>>();
+    List<List<Event>> checkouts = new ArrayList<>();
     for (Event event : events) {
-      CheckoutEvent checkoutEvent = (CheckoutEvent) event;
-      List<CheckoutEvent> checkout =
-          eventsByCheckout.computeIfAbsent(checkoutEvent.checkoutId(), key -> new ArrayList<>());
+      List<Event> checkout =
+          eventsByCheckout.computeIfAbsent(event.checkoutId(), key -> new ArrayList<>());
       if (checkout.isEmpty()) {
         checkouts.add(checkout);
       }
-      checkout.add(checkoutEvent);
+      checkout.add(event);
     }
     checkouts.forEach(this::checkCheckout);
   }
 
-  private void checkCheckout(List<CheckoutEvent> events) {
+  private void checkCheckout(List<Event> events) {
     checkoutCount++;
     events.sort(TIME_ORDER);
     Map<Integer, Attempt> attempts = createAttempts(events);
     Arrival arrival = null;
     List<Answer> answers = new ArrayList<>(2);
-    for (CheckoutEvent event : events) {
+    for (Event event : events) {
       if (event instanceof Arrival checkoutArrival) {
         arrival = checkoutArrival;
       } else if (addEvent(attempts.get(event.attempt()), event) && event instanceof Answer answer) {
@@ -113,9 +110,9 @@ final class CheckoutChecker {
     }
   }
 
-  private Map<Integer, Attempt> createAttempts(List<CheckoutEvent> events) {
+  private Map<Integer, Attempt> createAttempts(List<Event> events) {
     Map<Integer, Attempt> attempts = new TreeMap<>();
-    for (CheckoutEvent event : events) {
+    for (Event event : events) {
       if (event instanceof Begin begin
           && attempts.put(begin.attempt(), new Attempt(begin)) != null) {
         findings.addViolation(Violation.INCOMPLETE_HISTORY, "The attempt began twice", begin);
@@ -125,7 +122,7 @@ final class CheckoutChecker {
   }
 
   /** Returns false, and reports a violation, if the event has no attempt to belong to. */
-  private boolean addEvent(@Nullable Attempt attempt, CheckoutEvent event) {
+  private boolean addEvent(@Nullable Attempt attempt, Event event) {
     if (event instanceof Delivery delivery
         && (attempt == null
             || !delivery.intact()

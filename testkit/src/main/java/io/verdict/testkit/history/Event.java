@@ -11,22 +11,24 @@ package io.verdict.testkit.history;
  * interval contains the real one.
  */
 public sealed interface Event {
+  long NO_CHECKOUT = Long.MIN_VALUE;
+
   long timeNanos();
 
-  /** An event that belongs to one checkout. */
-  sealed interface CheckoutEvent extends Event {
-    long checkoutId();
+  /**
+   * Returns {@link #NO_CHECKOUT} for an event that belongs to no checkout. There is no subinterface
+   * for the others: before JDK 23, threads that cast to two interfaces in turn contend on a cache.
+   */
+  default long checkoutId() {
+    return NO_CHECKOUT;
+  }
 
-    int attempt();
+  default int attempt() {
+    return 0;
   }
 
   /** The intended start of a checkout. It is needed for latency only. */
-  record Arrival(long timeNanos, long checkoutId, Intent intent) implements CheckoutEvent {
-    @Override
-    public int attempt() {
-      return 0;
-    }
-  }
+  record Arrival(long timeNanos, long checkoutId, Intent intent) implements Event {}
 
   /**
    * An attempt is about to begin.
@@ -42,14 +44,13 @@ public sealed interface Event {
       Api api,
       int recordCount,
       int timeoutMillis)
-      implements CheckoutEvent {}
+      implements Event {}
 
   /** The records with an index below {@code recordCount} have been passed to a flush call. */
-  record Flush(long timeNanos, long checkoutId, int attempt, int recordCount)
-      implements CheckoutEvent {}
+  record Flush(long timeNanos, long checkoutId, int attempt, int recordCount) implements Event {}
 
   /** The commit call, or {@code commitRecords}, is about to start. */
-  record CommitCall(long timeNanos, long checkoutId, int attempt) implements CheckoutEvent {}
+  record CommitCall(long timeNanos, long checkoutId, int attempt) implements Event {}
 
   /**
    * A call has returned.
@@ -69,7 +70,7 @@ public sealed interface Event {
       boolean retried,
       int winnerDigest,
       int positionDigest)
-      implements CheckoutEvent {
+      implements Event {
     public static final int NO_DIGEST = 0;
 
     /** Creates an answer that has no details beyond its result. */
@@ -107,7 +108,7 @@ public sealed interface Event {
       int partition,
       long offset,
       boolean intact)
-      implements CheckoutEvent {}
+      implements Event {}
 
   /** A reader, which is a set of consumers, starts. It must receive every committed record. */
   record Subscription(long timeNanos, int reader) implements Event {}

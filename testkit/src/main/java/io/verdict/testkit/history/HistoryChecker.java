@@ -23,11 +23,11 @@ import java.util.stream.IntStream;
  * depends neither on the length of the run nor on how far apart related events lie.
  */
 public final class HistoryChecker {
-  private static final int ROWS_PER_BUCKET = 200_000;
+  private static final int ROWS_PER_BUCKET = 100_000;
   private static final int MAX_THREADS = 16;
 
   /** A generous bound on the heap that a bucket and an appender take. */
-  private static final long HEAP_BYTES_PER_THREAD = 96 << 20;
+  private static final long HEAP_BYTES_PER_THREAD = 64 << 20;
 
   private final History history;
   private final Path temporaryDirectory;

@@ -1,7 +1,6 @@
 package io.verdict.testkit.history;
 
 import io.verdict.testkit.history.Event.Begin;
-import io.verdict.testkit.history.Event.CheckoutEvent;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Seek;
 import java.util.function.Consumer;
@@ -38,8 +37,8 @@ final class StreamScanner implements Consumer<Event> {
 
   @Override
   public void accept(Event event) {
-    if (event instanceof CheckoutEvent checkoutEvent) {
-      long stripe = checkoutEvent.checkoutId() / CHECKOUTS_PER_STRIPE;
+    if (event.checkoutId() != Event.NO_CHECKOUT) {
+      long stripe = event.checkoutId() / CHECKOUTS_PER_STRIPE;
       appender.appendRow(Math.floorMod(stripe, bucketCount), event);
       if (event instanceof Delivery delivery) {
         checkDeliveryOrder(delivery);

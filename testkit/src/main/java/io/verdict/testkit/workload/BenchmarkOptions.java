@@ -40,7 +40,8 @@ public record BenchmarkOptions(
     if (agentCount > 1 && leaderAddress == null) {
       throw new IllegalArgumentException("More than one agent needs a leader address");
     }
-    if (Math.min(processCount, threadCount) < 0 || Math.max(processCount, threadCount) > MAX_COUNT) {
+    if (Math.min(processCount, threadCount) < 0
+        || Math.max(processCount, threadCount) > MAX_COUNT) {
       throw new IllegalArgumentException(
           "Process count %d and thread count %d must be from 0 (automatic) to %d"
               .formatted(processCount, threadCount, MAX_COUNT));

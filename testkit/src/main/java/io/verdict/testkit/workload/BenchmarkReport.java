@@ -97,7 +97,8 @@ public record BenchmarkReport(
                 loadCpu.formatText()));
     if (!answerCounts.isEmpty()) {
       text.append("Other answers, including the warm-up:\n");
-      answerCounts.forEach((answer, count) -> text.append("  %,12d  %s\n".formatted(count, answer)));
+      answerCounts.forEach(
+          (answer, count) -> text.append("  %,12d  %s\n".formatted(count, answer)));
     }
     return text.append(check.formatText()).toString();
   }

@@ -120,12 +120,7 @@ final class CheckoutRequest {
       int firstIndex,
       int flushCount) {
     int endIndex = firstIndex + (recordCount - firstIndex) / Math.max(1, flushCount);
-    for (int index = firstIndex; index < endIndex; index++) {
-      if (!transaction.sendRecord(records.get(index))) {
-        callAbort(transaction);
-        return;
-      }
-    }
+    records.subList(firstIndex, endIndex).forEach(transaction::sendRecord);
     if (flushCount > 0) {
       context.recordEvent(new Flush(context.getNanos(), checkout.id, attempt, endIndex));
       context.handleCompletion(

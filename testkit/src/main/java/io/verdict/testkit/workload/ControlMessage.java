@@ -7,8 +7,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages between the leader of a benchmark and a load process. After {@link Hello}, the leader
- * sends requests, and the process answers each with its response or a {@link Failure}.
+ * The messages between the leader of a benchmark and a load process. After {@link Hello}, the
+ * leader sends requests, and the process answers each with its response or a {@link Failure}.
  */
 public sealed interface ControlMessage {
   /** Introduces a load process. Each has its own copy of the workload, which must be the same. */
@@ -20,7 +20,7 @@ public sealed interface ControlMessage {
       int processCount,
       int threadCount,
       DriverType driverType,
-      Map<String, String> workloadEntries)
+      String workloadDigest)
       implements ControlMessage {}
 
   /** Opens the producers and consumers. */

@@ -37,8 +37,7 @@ public interface Driver {
 
   /** One open transaction. */
   interface Transaction {
-    /** Returns false if the transaction can no longer commit. */
-    boolean sendRecord(ProducerRecord<byte[], byte[]> record);
+    void sendRecord(ProducerRecord<byte[], byte[]> record);
 
     /** Fails if the transaction can no longer commit. */
     CompletableFuture<?> flushRecords();

@@ -160,8 +160,8 @@ final class KafkaDriver implements Driver {
     }
 
     @Override
-    public boolean sendRecord(ProducerRecord<byte[], byte[]> record) {
-      return records.add(record);
+    public void sendRecord(ProducerRecord<byte[], byte[]> record) {
+      records.add(record);
     }
 
     @Override

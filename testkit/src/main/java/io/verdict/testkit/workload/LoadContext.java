@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the parts of one {@link LoadGenerator} share. All their callbacks go through it, so that none
- * runs after the history is closed, and no exception is lost in a future.
+ * What the parts of one {@link LoadGenerator} share. All their callbacks go through it, so that
+ * none runs after the history is closed, and no exception is lost in a future.
  */
 final class LoadContext {
   final Workload workload;

@@ -80,11 +80,12 @@ final class LoadMonitor {
   }
 
   /**
-   * Waits for the records that the producers saw committed, rather than for the end offsets that the
-   * cluster reports. Redeliveries inflate the count, so it must also have stopped changing.
+   * Waits for the records that the producers saw committed, rather than for the end offsets that
+   * the cluster reports. Redeliveries inflate the count, so it must also have stopped changing.
    */
   void awaitDeliveries() throws IOException, InterruptedException {
-    long stallSeconds = workload.checkouts().transactionTimeout().plus(COMPLETION_MARGIN).toSeconds();
+    long stallSeconds =
+        workload.checkouts().transactionTimeout().plus(COMPLETION_MARGIN).toSeconds();
     long lastChangeSeconds = elapsedSeconds;
     do {
       long previousCount = sumCounts(Counts::deliveredRecords);

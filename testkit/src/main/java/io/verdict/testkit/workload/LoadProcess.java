@@ -21,8 +21,8 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,11 @@ public final class LoadProcess {
 
   /** The content of the process's standard input. */
   public record Launch(
-      Address leaderAddress, String bootstrapServers, String historyDirectory, Hello hello) {}
+      Address leaderAddress,
+      String bootstrapServers,
+      String historyDirectory,
+      Map<String, String> workloadEntries,
+      Hello hello) {}
 
   private LoadProcess() {}
 
@@ -66,7 +70,7 @@ public final class LoadProcess {
     Prepare prepare = channel.receiveMessage(Prepare.class);
     LoadRunner runner =
         new LoadRunner(
-            Workload.parse(launch.hello().workloadEntries()),
+            Workload.parse(launch.workloadEntries()),
             launch.hello().driverType(),
             launch.bootstrapServers(),
             directory,

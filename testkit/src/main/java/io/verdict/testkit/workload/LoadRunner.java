@@ -55,7 +55,9 @@ final class LoadRunner {
   void openClients() throws IOException, InterruptedException, ExecutionException {
     List<CompletableFuture<Void>> opens = new ArrayList<>();
     List<Integer> indexes = task.generatorIndexes();
-    List<EventLoop> loops = new NettyNetwork("producers", Math.max(1, indexes.size()), counters::reportFailure).getLoops();
+    List<EventLoop> loops =
+        new NettyNetwork("producers", Math.max(1, indexes.size()), counters::reportFailure)
+            .getLoops();
     for (int index = 0; index < indexes.size(); index++) {
       EventLoop loop = loops.get(index);
       LoadGenerator generator = createGenerator(loop, indexes.get(index));

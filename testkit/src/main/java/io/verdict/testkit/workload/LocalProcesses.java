@@ -48,11 +48,16 @@ final class LocalProcesses implements AutoCloseable {
               processCount,
               threadCount,
               options.driverType(),
-              workload.entries());
+              workload.computeDigest());
       Path directory = options.outputDirectory().resolve("process-" + index);
       startProcess(
           options.javaOptions(),
-          new Launch(leaderAddress, options.bootstrapServers(), directory.toString(), hello));
+          new Launch(
+              leaderAddress,
+              options.bootstrapServers(),
+              directory.toString(),
+              workload.entries(),
+              hello));
     }
   }
 

@@ -7,7 +7,6 @@ import io.verdict.client.KeyStatus;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.RefusedException;
-import io.verdict.client.TransactionAbortedException;
 import io.verdict.client.TransactionStatus;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictAdmin;
@@ -51,7 +50,8 @@ final class NativeDriver implements Driver {
   public CompletableFuture<Producer> openProducer(String transactionalId) {
     Map<String, Object> config = new HashMap<>(clientConfig);
     config.put("transactional.id", transactionalId);
-    config.put("transaction.timeout.ms", (int) workload.checkouts().transactionTimeout().toMillis());
+    config.put(
+        "transaction.timeout.ms", (int) workload.checkouts().transactionTimeout().toMillis());
     config.putAll(workload.producers().properties());
     return VerdictProducer.openAsync(
             config, new ByteArraySerializer(), new ByteArraySerializer(), loop)
@@ -102,13 +102,8 @@ final class NativeDriver implements Driver {
       VerdictProducer<byte[], byte[]> client, io.verdict.client.Transaction transaction)
       implements Transaction {
     @Override
-    public boolean sendRecord(ProducerRecord<byte[], byte[]> record) {
-      try {
-        client.sendRecord(transaction, record);
-        return true;
-      } catch (TransactionAbortedException e) {
-        return false;
-      }
+    public void sendRecord(ProducerRecord<byte[], byte[]> record) {
+      client.sendRecord(transaction, record);
     }
 
     @Override

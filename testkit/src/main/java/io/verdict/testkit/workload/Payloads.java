@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Payloads {
   static final int HEADER_BYTES = 28;
-  static final int MAX_VALUE_BYTES = 4 << 20;
+  static final int MAX_VALUE_BYTES = 1_000_000;
 
   private static final int RUN_ID_POSITION = 4;
 
@@ -29,7 +29,7 @@ final class Payloads {
   private final long runId;
   private final String namePrefix;
   private final List<WeightedSampler> keySamplers = new ArrayList<>();
-  private final byte[] randomBytes = new byte[2 * MAX_VALUE_BYTES];
+  private final byte[] randomBytes = new byte[8 * MAX_VALUE_BYTES];
 
   Payloads(Workload workload, long runId) {
     this.workload = workload;
@@ -74,7 +74,8 @@ final class Payloads {
         ByteBuffer value = ByteBuffer.allocate(topic.valueBytes().drawValue(random));
         value.position(RUN_ID_POSITION);
         value.putLong(runId).putLong(checkoutId).putInt(attempt).putInt(records.size());
-        value.put(randomBytes, random.nextInt(MAX_VALUE_BYTES), value.remaining());
+        value.put(
+            randomBytes, random.nextInt(randomBytes.length - MAX_VALUE_BYTES), value.remaining());
         value.putInt(0, computeChecksum(topicIndex, key, value.array()));
         records.add(new ProducerRecord<>(topic.name(), key, value.array()));
       }

@@ -78,7 +78,7 @@ final class ProcessGroup implements Closeable {
     if (isDuplicate
         || link.hello.agentCount() != options.agentCount()
         || link.hello.driverType() != options.driverType()
-        || !link.hello.workloadEntries().equals(workload.entries())) {
+        || !link.hello.workloadDigest().equals(workload.computeDigest())) {
       String description =
           "Agent %d %s"
               .formatted(

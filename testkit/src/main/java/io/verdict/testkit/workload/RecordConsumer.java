@@ -9,7 +9,6 @@ import io.verdict.testkit.workload.Workload.ConsumerMode;
 import io.verdict.testkit.workload.Workload.Topic;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

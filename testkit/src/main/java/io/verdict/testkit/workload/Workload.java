@@ -1,5 +1,6 @@
 package io.verdict.testkit.workload;
 
+import com.google.common.hash.Hashing;
 import io.verdict.protocol.PropertiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,9 @@ public record Workload(
     Producers producers,
     Checkouts checkouts,
     Consumers consumers) {
+
+  /** Starts the keys that configure every client, such as its credentials. */
+  public static final String CLIENT_PROPERTY_PREFIX = "client.property.";
 
   /** What each checkout writes to one topic. */
   public record Topic(
@@ -130,7 +134,7 @@ public record Workload(
                 .map(name -> takeTopic(settings, name))
                 .toList(),
             topicProperties,
-            settings.takeProperties("client.property."),
+            settings.takeProperties(CLIENT_PROPERTY_PREFIX),
             takeProducers(settings),
             takeCheckouts(settings),
             takeConsumers(settings));
@@ -142,6 +146,13 @@ public record Workload(
   /** Returns the time during which checkouts arrive. */
   public Duration getLoadDuration() {
     return warmup.plus(duration);
+  }
+
+  /** Hashes the entries that all agents must share; credentials may differ between machines. */
+  String computeDigest() {
+    Map<String, String> sharedEntries = new TreeMap<>(entries);
+    sharedEntries.keySet().removeIf(key -> key.startsWith(CLIENT_PROPERTY_PREFIX));
+    return Hashing.sha256().hashUnencodedChars(sharedEntries.toString()).toString();
   }
 
   /** Returns a modifiable configuration with the properties that all clients share. */

@@ -39,7 +39,8 @@ class LatencyStatisticsTest {
     history.accept(new Arrival(2_500 * MILLISECOND, 7, Intent.ABORT));
     history.accept(new Arrival(3_000 * MILLISECOND, 8, Intent.COMMIT));
     LatencyStatistics statistics =
-        new LatencyStatistics(Workload.parse(Map.of("topics", "a", "warmup", "1s", "duration", "3s")));
+        new LatencyStatistics(
+            Workload.parse(Map.of("topics", "a", "warmup", "1s", "duration", "3s")));
 
     assertThat(HistoryChecker.checkHistory(history, directory, statistics).isPassed()).isTrue();
 
