@@ -19,6 +19,9 @@ final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final byte[] EMPTY_PAYLOAD = {};
 
+  /** Each group keeps this fraction of the uncommitted limit when stuck groups have used it up. */
+  private static final int MIN_SHARE_DIVISOR = 1024;
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -136,7 +139,7 @@ final class Leader {
 
   long appendEntry(LogEntry.Type type, byte[] payload) {
     LogEntry entry = new LogEntry(replica.getTerm(), type, payload);
-    uncommittedBytes += ReplicaLog.getSizeBytes(entry);
+    addUncommittedBytes(ReplicaLog.getSizeBytes(entry));
     host.schedulePoll(replica);
     return log.appendEntry(entry);
   }
@@ -197,8 +200,13 @@ final class Leader {
 
   void onEntryApplied(long index, LogEntry entry) {
     if (index >= termStartIndex) {
-      uncommittedBytes -= ReplicaLog.getSizeBytes(entry);
+      addUncommittedBytes(-ReplicaLog.getSizeBytes(entry));
     }
+  }
+
+  private void addUncommittedBytes(long deltaBytes) {
+    uncommittedBytes += deltaBytes;
+    host.addUncommittedBytes(deltaBytes);
   }
 
   /** Returns whether this replica and the followers that meet {@code condition} are a majority. */
@@ -241,9 +249,10 @@ final class Leader {
     if (replica.getGroupId() != GroupIds.METADATA && lacksDiskSpace()) {
       return ErrorCode.DISK_FULL;
     }
-    boolean overloaded =
-        uncommittedBytes >= host.getConfig().maxUncommittedBytes() || log.isBacklogged();
-    return overloaded ? ErrorCode.OVERLOADED : ErrorCode.NONE;
+    long maxBytes = host.getConfig().maxUncommittedBytes();
+    boolean exceedsLimit =
+        host.getUncommittedBytes() >= maxBytes && uncommittedBytes > maxBytes / MIN_SHARE_DIVISOR;
+    return exceedsLimit || log.isBacklogged() ? ErrorCode.OVERLOADED : ErrorCode.NONE;
   }
 
   void confirmLeadership(Consumer<Boolean> callback) {
@@ -337,6 +346,7 @@ final class Leader {
   void close() {
     replicators.forEach(Replicator::close);
     replicators.clear();
+    addUncommittedBytes(-uncommittedBytes);
     failConfirmations();
   }
 }

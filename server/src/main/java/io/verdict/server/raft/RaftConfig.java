@@ -14,7 +14,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *     it
  * @param maxFollowerInFlightBytes the limit of unacknowledged entries per group and follower
  * @param maxConnectionInFlightBytes the limit of unacknowledged entries per connection
- * @param maxUncommittedBytes the size of a leader's uncommitted entries at which it refuses work
+ * @param maxUncommittedBytes the size of the uncommitted entries of one event loop's leaders at
+ *     which they refuse work
  * @param catchUpBytesPerSecond the rate at which one event loop reads its disk for other replicas
  */
 public record RaftConfig(

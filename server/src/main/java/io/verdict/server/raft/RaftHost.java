@@ -52,6 +52,7 @@ public final class RaftHost implements ReplicaHost {
   private boolean diskStalled;
   private long completedSyncNumber = -1;
   private long electionCount;
+  private long uncommittedBytes;
 
   private record SyncWaiter(long syncNumber, RaftReplica replica, Runnable action) {}
 
@@ -269,6 +270,14 @@ public final class RaftHost implements ReplicaHost {
 
   void recordPosition(Connection connection, long walPosition) {
     witness.recordPosition(connection, walPosition);
+  }
+
+  void addUncommittedBytes(long deltaBytes) {
+    uncommittedBytes += deltaBytes;
+  }
+
+  long getUncommittedBytes() {
+    return uncommittedBytes;
   }
 
   void countElection() {

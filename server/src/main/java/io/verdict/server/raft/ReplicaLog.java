@@ -138,14 +138,14 @@ final class ReplicaLog {
     return matches;
   }
 
-  /** Returns up to about {@code maxBytes} of consecutive entries that are in memory, or none. */
+  /** Returns consecutive entries that are in memory; only a single one exceeds {@code maxBytes}. */
   List<LogEntry> getCachedEntries(long firstIndex, int maxBytes) {
     long lastIndex = storage.getLastIndex();
     List<LogEntry> entries = new ArrayList<>();
     int sizeBytes = 0;
-    for (long index = firstIndex; index <= lastIndex && sizeBytes < maxBytes; index++) {
+    for (long index = firstIndex; index <= lastIndex; index++) {
       LogEntry entry = storage.getCachedEntry(index);
-      if (entry == null) {
+      if (entry == null || (index > firstIndex && sizeBytes + getSizeBytes(entry) > maxBytes)) {
         break;
       }
       entries.add(entry);

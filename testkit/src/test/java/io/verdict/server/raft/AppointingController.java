@@ -1,5 +1,17 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.log.ReplicaId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
 /** Stands in for the metadata log of one partition. Nodes learn its decisions late, or never. */
 final class AppointingController {
   private static final long REPLACEMENT_DELAY_NANOS = SECONDS.toNanos(2);

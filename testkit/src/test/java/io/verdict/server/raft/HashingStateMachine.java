@@ -1,5 +1,17 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.net.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
 /**
  * Counts and hashes its commands. In elected groups it also keeps the ordinal of each command in an
  * external state, which loses whatever was not flushed when the process dies.
@@ -23,7 +35,8 @@ final class HashingStateMachine implements StateMachine, StateMachine.ExternalSt
     this.checker = checker;
     loop = node.getLoop();
     durableOrdinals =
-        node.disk.durableExternalStates.computeIfAbsent(replica.getGroupId(), id -> new TreeSet<>());
+        node.disk.durableExternalStates.computeIfAbsent(
+            replica.getGroupId(), id -> new TreeSet<>());
     ordinals = new TreeSet<>(durableOrdinals);
   }
 

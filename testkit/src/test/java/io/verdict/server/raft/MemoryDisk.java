@@ -1,5 +1,16 @@
 package io.verdict.server.raft;
 
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
+
+import io.verdict.protocol.log.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
 /** The state of a node that outlives its process, with exact control over what is durable. */
 final class MemoryDisk {
   final long directoryId;

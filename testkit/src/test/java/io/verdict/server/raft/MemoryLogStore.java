@@ -1,6 +1,21 @@
 package io.verdict.server.raft;
 
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.MemoryDisk.StoredLog;
+import io.verdict.testkit.simulator.Simulator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** A log store that keeps only the promises of its interface, and checks those of its caller. */
 final class MemoryLogStore implements LogStore {
@@ -80,9 +95,9 @@ final class MemoryLogStore implements LogStore {
       loop.schedule(Math.min(remainingNanos, MILLISECONDS.toNanos(10)), this::completeSync);
       return;
     }
-    // Completes one sync, or sometimes several, so that stale completions are observable.
+    // The last few syncs complete one by one, so that completions overtaken by changes occur.
     Sync sync = syncs.remove();
-    while (!syncs.isEmpty() && simulator.getRandom().nextInt(8) > 0 && syncs.size() > 4) {
+    while (syncs.size() > 4 && simulator.getRandom().nextInt(8) > 0) {
       sync = syncs.remove();
     }
     disk.syncChanges(sync.changeCount());

@@ -1,5 +1,25 @@
 package io.verdict.server.raft;
 
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Runs elected and appointed groups under random faults. Safety is checked at every event, and
  * liveness after the faults end. Choose seeds with -Draft.firstSeed and -Draft.seedCount.

@@ -1,5 +1,17 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.Message;
+import io.verdict.testkit.simulator.Simulator;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
 /** Simulated nodes with ids from 0, whose replicas are checked for safety throughout. */
 final class RaftTestCluster {
   static final int SHARD = GroupIds.getShardGroupId(0);

@@ -1,6 +1,30 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
 
 /** A simulated node that runs only a {@link RaftHost}. */
 final class RaftTestNode {

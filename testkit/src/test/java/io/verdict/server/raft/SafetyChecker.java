@@ -1,5 +1,10 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.log.LogEntry;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
 /** Checks Raft's safety properties across all replicas, as events happen. */
 final class SafetyChecker {
   private final Map<Position, StoredEntry> storedEntries = new HashMap<>();
