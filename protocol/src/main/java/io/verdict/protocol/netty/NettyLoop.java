@@ -27,6 +27,8 @@ public final class NettyLoop implements EventLoop {
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
   private static final int DECODE_BUFFER_BYTES = 256 << 10;
+
+  @SuppressWarnings("UnnecessaryLambda") // Compared by identity.
   private static final Runnable END_OF_BATCH = () -> {};
 
   final NettyNetwork network;

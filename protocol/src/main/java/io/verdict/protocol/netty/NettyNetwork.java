@@ -130,6 +130,10 @@ public final class NettyNetwork implements Network {
     return () -> {
       if (channel.isOpen()) {
         channel.close().awaitUninterruptibly();
+        if (!loop.isCurrentThread()) {
+          // NIO releases the port at the next poll, which precedes any newly scheduled task.
+          loop.ioLoop.schedule(() -> {}, 0, SECONDS).awaitUninterruptibly();
+        }
       }
     };
   }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@SuppressWarnings("UnusedNestedClass") // The codec finds permitted records by reflection.
 class CodecTest {
   private static final Codec<Node> CODEC = Codec.of(Node.class);
 

@@ -147,7 +147,7 @@ class NettyNetworkTest {
         server.getLoops().get(1),
         () -> {
           try {
-            server.listen(address, loopIndex -> serverHandler).close();
+            server.listen(new Address(address.host(), 0), loopIndex -> serverHandler).close();
             return server.listen(address, loopIndex -> serverHandler);
           } catch (IOException failure) {
             throw new AssertionError(failure);
