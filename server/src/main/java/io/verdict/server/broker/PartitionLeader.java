@@ -1,6 +1,7 @@
 package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayDeque;
@@ -129,7 +130,7 @@ final class PartitionLeader {
       request.refuse(ErrorCode.PRODUCER_FENCED);
     } else if (previous != null && epoch == previous.epoch()) {
       continueEpoch(request, previous);
-    } else if (previous == null && state.sequences.getSize() >= context.config().maxProducers()) {
+    } else if (previous == null && isSequenceTableFull(request.kind())) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else if (request.sequence() == request.lowestPendingSequence()
         || (previous == null
@@ -139,6 +140,13 @@ final class PartitionLeader {
     } else {
       request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
     }
+  }
+
+  /** Nothing verifies an idempotent producer's id, so those cannot take the whole table. */
+  private boolean isSequenceTableFull(WriteKind kind) {
+    int maxProducers = context.config().maxProducers();
+    return state.sequences.getSize()
+        >= (kind == WriteKind.IDEMPOTENT ? maxProducers / 2 : maxProducers);
   }
 
   private void continueEpoch(WriteRequest request, SequenceState previous) {
@@ -173,11 +181,7 @@ final class PartitionLeader {
   }
 
   private void appendWrite(WriteRequest request, long sequence, @Nullable SequenceState previous) {
-    ErrorCode error = replica.getAppendError();
-    if (error == ErrorCode.NONE
-        && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions()) {
-      error = ErrorCode.OVERLOADED;
-    }
+    ErrorCode error = getAppendError(request);
     if (error != ErrorCode.NONE) {
       request.refuse(error);
       return;
@@ -195,6 +199,20 @@ final class PartitionLeader {
           request.getProducerId(),
           SequenceState.advanceState(previous, epoch, sequence, sequenceCount, baseOffset));
     }
+  }
+
+  private ErrorCode getAppendError(WriteRequest request) {
+    if (request.kind().isTransactional()) {
+      PartitionTransaction transaction = state.findTransaction(request.transactionId());
+      if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {
+        return ErrorCode.LIMIT_EXCEEDED;
+      }
+      if (transaction == null
+          && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions()) {
+        return ErrorCode.OVERLOADED;
+      }
+    }
+    return replica.getAppendError();
   }
 
   /** Acknowledges a write of this leader epoch that has been applied. */

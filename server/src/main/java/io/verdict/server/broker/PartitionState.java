@@ -136,6 +136,7 @@ final class PartitionState {
     PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       transaction.addBatch(baseOffset);
+      transaction.sizeBytes += write.getBatchSize();
       if (transaction.status == Status.ABORTED) {
         abortedBatches.addBatch(baseOffset);
       }
@@ -145,6 +146,7 @@ final class PartitionState {
     boolean isNative = write.getKind() == WriteKind.NATIVE;
     transaction =
         new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos, deadlineNanos);
+    transaction.sizeBytes = write.getBatchSize();
     openTransactions.put(id, transaction);
     return transaction;
   }

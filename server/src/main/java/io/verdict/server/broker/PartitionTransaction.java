@@ -16,6 +16,9 @@ final class PartitionTransaction {
   long deadlineNanos;
   Status status = Status.OPEN;
 
+  /** The size of the batches applied since then. */
+  long sizeBytes;
+
   private long[] baseOffsets;
   private int batchCount;
 

@@ -30,6 +30,8 @@ public final class RecordBatches {
   /** Bounds the time that one compressed batch takes on an event loop, and on every consumer. */
   static final int MAX_DECOMPRESSED_BYTES = 32 << 20;
 
+  private static final long SNAPPY_MAGIC = 0x82534e4150505900L;
+  private static final int SNAPPY_HEADER_BYTES = 16;
   private static final int COMPRESSION_MASK = 0x07;
   private static final int TRANSACTIONAL_FLAG = 0x10;
 
@@ -104,12 +106,38 @@ public final class RecordBatches {
     if (type == CompressionType.NONE) {
       return records;
     }
+    if (type == CompressionType.SNAPPY) {
+      validateSnappySizes(records.duplicate());
+    }
     try (InputStream input =
         Compression.of(type).build().wrapForInput(records, (byte) 2, BufferSupplier.NO_CACHING)) {
       byte[] bytes = input.readNBytes(MAX_DECOMPRESSED_BYTES + 1);
       require(bytes.length <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
       return ByteBuffer.wrap(bytes);
     }
+  }
+
+  /**
+   * The Snappy library allocates the sizes that its input declares, and throws an {@link Error} for
+   * some. The input is one raw block, or a header and blocks with a length prefix.
+   */
+  private static void validateSnappySizes(ByteBuffer input) {
+    if (input.remaining() < SNAPPY_HEADER_BYTES || input.getLong(0) != SNAPPY_MAGIC) {
+      validateSnappyBlock(input);
+      return;
+    }
+    input.position(SNAPPY_HEADER_BYTES);
+    while (input.hasRemaining()) {
+      int length = input.getInt();
+      require(length > 0 && length <= input.remaining(), "Snappy block length is out of range");
+      validateSnappyBlock(input.slice(input.position(), length));
+      input.position(input.position() + length);
+    }
+  }
+
+  private static void validateSnappyBlock(ByteBuffer block) {
+    int size = ByteUtils.readUnsignedVarint(block);
+    require(size >= 0 && size <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
   }
 
   /** Returns the maximum timestamp. */

@@ -83,15 +83,21 @@ final class Retention {
       return;
     }
     Segment firstRetained = segments.get(index);
-    readHead(
-        firstRetained,
+    segmentHeads.readHead(
+        firstRetained.baseIndex(),
         head -> {
-          // A transaction without a marker may still be open on another replica.
-          if (head.baseOffset() <= partition.getState().getFirstUnmarkedOffset()) {
+          if (partition.isDeleted()) {
+            return;
+          }
+          if (head != null) {
+            // A transaction without a marker may still be open on another replica.
+            if (head.baseOffset() > partition.getState().getFirstUnmarkedOffset()) {
+              return;
+            }
             advanceLogStartOffset(head.baseOffset());
             replica.getLog().deleteSegmentsThrough(firstRetained.baseIndex());
-            deleteSegments(segments, index + 1, lastIndex);
           }
+          deleteSegments(segments, index + 1, lastIndex);
         });
   }
 

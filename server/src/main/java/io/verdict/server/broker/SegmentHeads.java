@@ -2,6 +2,7 @@ package io.verdict.server.broker;
 
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -60,32 +61,32 @@ final class SegmentHeads {
       isCachedRangeUsed = true;
       callback.accept(cachedRange);
     } else {
-      List<Segment> segments = List.copyOf(replica.getLog().getSegments());
-      searchSegments(segments, 0, segments.size() - 1, offset, callback);
+      searchSegments(List.copyOf(replica.getLog().getSegments()), offset, callback);
     }
   }
 
-  /** Bisects for the first head whose first unmarked offset is above {@code offset}. */
+  /** Bisects for the first readable head whose first unmarked offset is above {@code offset}. */
   private void searchSegments(
-      List<Segment> segments,
-      int low,
-      int high,
-      long offset,
-      Consumer<@Nullable AbortedRange> callback) {
-    if (low >= high) {
+      List<Segment> segments, long offset, Consumer<@Nullable AbortedRange> callback) {
+    if (segments.size() == 1) {
       readSnapshot(
-          segments.get(low).baseIndex(), snapshot -> callback.accept(cacheRange(snapshot, offset)));
+          segments.get(0).baseIndex(), snapshot -> callback.accept(cacheRange(snapshot, offset)));
       return;
     }
-    int middle = (low + high) >>> 1;
+    int middle = (segments.size() - 1) / 2;
     readHead(
         segments.get(middle).baseIndex(),
         head -> {
-          if (head != null && head.firstUnmarkedOffset() > offset) {
-            searchSegments(segments, low, middle, offset, callback);
+          List<Segment> candidates;
+          if (head == null) {
+            candidates = new ArrayList<>(segments);
+            candidates.remove(middle);
+          } else if (head.firstUnmarkedOffset() > offset) {
+            candidates = segments.subList(0, middle + 1);
           } else {
-            searchSegments(segments, middle + 1, high, offset, callback);
+            candidates = segments.subList(middle + 1, segments.size());
           }
+          searchSegments(candidates, offset, callback);
         });
   }
 

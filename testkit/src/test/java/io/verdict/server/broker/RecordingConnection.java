@@ -1,0 +1,58 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A connection, as a broker sees it, whose other end is the test. */
+final class RecordingConnection implements Connection {
+  final List<Message> responses = new ArrayList<>();
+  private final Peer peer;
+  private long lastReceiveNanos;
+  private boolean isOpen = true;
+
+  RecordingConnection(@Nullable NodeIdentity node, String principal) {
+    peer = new Peer(node, principal, 0, 1);
+  }
+
+  void deliverMessage(BrokerProcess node, Message message) {
+    EventLoop loop = node.getLoop();
+    node.execute(() -> lastReceiveNanos = loop.getActiveNanos());
+    node.receiveMessage(this, message);
+  }
+
+  @Override
+  public void send(Message message) {
+    responses.add(message);
+  }
+
+  @Override
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return isOpen;
+  }
+
+  @Override
+  public Peer getPeer() {
+    return peer;
+  }
+
+  @Override
+  public long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
+  @Override
+  public void close() {
+    isOpen = false;
+  }
+}

@@ -1,0 +1,129 @@
+package io.verdict.server.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.server.broker.PartitionReader.TimestampOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** Retention, and reads that need more than the in-memory tail. */
+class RetentionTest {
+  private static final String PADDING = "x".repeat(300);
+
+  @Test
+  void omitsAbortedBatchesThatOnlySegmentHeadsRecord() {
+    BrokerFixture fixture = new BrokerFixture();
+    List<String> expected = writeAlternatingOutcomes(fixture, 1_000);
+    fixture.runForMillis(11_000);
+
+    assertThat(fixture.getLeader().getState().abortedBatches.encodeDeltas()).hasSizeLessThan(50);
+    assertThat(fixture.getLeader().getReader().readCachedBatches(0, 1_000)).isNull();
+    assertThat(fixture.readValues()).isEqualTo(expected);
+    fixture.restartAllNodes();
+    assertThat(fixture.readValues()).isEqualTo(expected);
+    fixture.moveLeaderToSpareNode();
+    fixture.runForMillis(11_000);
+    assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void deletesBySizeButNotPastOpenTransaction() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.bytes", "20000"));
+    ScriptedProducer holder = new ScriptedProducer(fixture, 8, 0);
+    Write held = holder.writeValues("held");
+    List<String> committed = writeAlternatingOutcomes(fixture, 200);
+    holder.pingForMillis(11_000);
+    assertThat(fixture.getLeader().getLogStartOffset()).isZero();
+
+    fixture.shard.pushOutcome(held.transactionId(), true);
+    fixture.runForMillis(11_000);
+    assertThat(fixture.readBatches(0, 1_000).status())
+        .isEqualTo(ReadResult.Status.OFFSET_OUT_OF_RANGE);
+    assertThat(fixture.readValues()).hasSizeBetween(15, 50);
+
+    // A replica that starts from a snapshot has the sequence state of the deleted segments.
+    fixture.moveLeaderToSpareNode();
+    assertThat(fixture.getLeader().getLogStartOffset()).isPositive();
+    assertThat(committed).endsWith(fixture.readValues().toArray(String[]::new));
+    assertThat(holder.sendAndWait(held).baseOffset()).isZero();
+  }
+
+  @Test
+  void deletesByTimeIncludingLastSegment() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.ms", "30000"));
+    writeAlternatingOutcomes(fixture, 4);
+    fixture.runForMillis(25_000);
+    assertThat(fixture.readValues()).hasSize(2);
+    fixture.runForMillis(25_000);
+    assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void findsFirstCommittedRecordAtOrAfterTimestamp() {
+    BrokerFixture fixture = new BrokerFixture();
+    ScriptedProducer producer = new ScriptedProducer(fixture, 7, 0);
+    for (int index = 0; index < 300; index++) {
+      byte[] value = BrokerFixture.encodeText(PADDING);
+      MemoryRecords records =
+          MemoryRecords.withRecords(
+              Compression.NONE,
+              new SimpleRecord(index * 10L, value),
+              new SimpleRecord(index * 10L + 5, value));
+      Write write = producer.createWrite(index, index, BrokerFixture.toBytes(records));
+      producer.sendAndWait(write);
+      fixture.shard.pushOutcome(write.transactionId(), index != 100 && index != 299);
+    }
+    assertThat(findOffset(fixture, 0))
+        .isEqualTo(new TimestampOffset(ReadResult.Status.OK, 0, 0, 1));
+    assertThat(findOffset(fixture, 501))
+        .isEqualTo(new TimestampOffset(ReadResult.Status.OK, 101, 505, 1));
+    assertThat(findOffset(fixture, 1_000).timestamp()).isEqualTo(1_010);
+    assertThat(findOffset(fixture, 2_990))
+        .isEqualTo(new TimestampOffset(ReadResult.Status.OK, -1, -1, -1));
+  }
+
+  @Test
+  void findsEndOffsetOfLeaderEpoch() {
+    BrokerFixture fixture = new BrokerFixture();
+    ScriptedProducer producer = new ScriptedProducer(fixture, 7, 0);
+    producer.commitValues("a", "b");
+    fixture.changeLeader(1);
+    fixture.changeLeader(2);
+    producer.writeValues("c");
+    fixture.changeLeader(0);
+    assertThat(IntStream.rangeClosed(0, 4).mapToObj(fixture.getLeader()::findEpochEnd))
+        .containsExactly(
+            new EpochOffset(0, 0),
+            new EpochOffset(1, 2),
+            new EpochOffset(1, 2),
+            new EpochOffset(3, 3),
+            new EpochOffset(4, 3));
+  }
+
+  private static TimestampOffset findOffset(BrokerFixture fixture, long timestamp) {
+    return fixture.callLeader(
+        callback -> fixture.getLeader().getReader().findOffsetByTimestamp(timestamp, callback));
+  }
+
+  /** Returns the committed values. */
+  private static List<String> writeAlternatingOutcomes(
+      BrokerFixture fixture, int transactionCount) {
+    ScriptedProducer producer = new ScriptedProducer(fixture, 7, 0);
+    List<String> committed = new ArrayList<>();
+    for (int index = 0; index < transactionCount; index++) {
+      String value = index + PADDING;
+      fixture.shard.pushOutcome(producer.writeValues(value).transactionId(), index % 2 == 0);
+      if (index % 2 == 0) {
+        committed.add(value);
+      }
+    }
+    return committed;
+  }
+}

@@ -1,0 +1,81 @@
+package io.verdict.server.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.ProducerPing;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteResponse;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A native producer whose every message the test controls. */
+final class ScriptedProducer {
+  private final BrokerFixture fixture;
+  private final long producerId;
+  private final int epoch;
+  private final Map<EventLoop, RecordingConnection> connections = new HashMap<>();
+  private long nextSequence;
+  String principal = Peer.ANONYMOUS;
+  int timeoutMillis = 60_000;
+
+  ScriptedProducer(BrokerFixture fixture, long producerId, int epoch) {
+    this.fixture = fixture;
+    this.producerId = producerId;
+    this.epoch = epoch;
+  }
+
+  /** Returns the connection to the running process of the appointed leader. */
+  RecordingConnection getConnection() {
+    return connections.computeIfAbsent(
+        fixture.getLeaderNode().getLoop(), loop -> new RecordingConnection(null, principal));
+  }
+
+  /** Returns the next write, in a transaction of its own, with no earlier write pending. */
+  Write createWrite(String... values) {
+    return createWrite(nextSequence, nextSequence++, BrokerFixture.createBatch(values));
+  }
+
+  Write createWrite(long sequence, long lowestPendingSequence, byte[] batch) {
+    TransactionId id = new TransactionId(producerId, epoch, 0, sequence);
+    return new Write(
+        BrokerFixture.GROUP_ID, id, sequence, lowestPendingSequence, timeoutMillis, batch);
+  }
+
+  void sendMessage(Message message) {
+    getConnection().deliverMessage(fixture.getLeaderNode(), message);
+  }
+
+  WriteResponse sendAndWait(Write write) {
+    List<Message> responses = getConnection().responses;
+    responses.clear();
+    sendMessage(write);
+    fixture.runUntil(() -> !responses.isEmpty());
+    return (WriteResponse) responses.get(0);
+  }
+
+  /** Writes {@code values} in a new transaction, and leaves it open. */
+  Write writeValues(String... values) {
+    Write write = createWrite(values);
+    assertThat(sendAndWait(write).error()).isEqualTo(ErrorCode.NONE);
+    return write;
+  }
+
+  Write commitValues(String... values) {
+    Write write = writeValues(values);
+    fixture.shard.pushOutcome(write.transactionId(), true);
+    return write;
+  }
+
+  void pingForMillis(long millis) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 250) {
+      sendMessage(new ProducerPing(producerId, epoch));
+      fixture.runForMillis(250);
+    }
+  }
+}
