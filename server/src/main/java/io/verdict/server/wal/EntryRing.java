@@ -14,8 +14,10 @@ final class EntryRing {
   private static final int ENTRY_OVERHEAD_BYTES = 80;
 
   private @Nullable LogEntry[] entries = new LogEntry[MIN_CAPACITY];
-  private long[] nextOffsets = new long[MIN_CAPACITY];
-  private long[] maxTimestamps = new long[MIN_CAPACITY];
+
+  /** Each slot's next offset and maximum timestamp, side by side in one cache line. */
+  private long[] appliedValues = new long[2 * MIN_CAPACITY];
+
   private long firstIndex;
   private long lastIndex;
 
@@ -74,8 +76,8 @@ final class EntryRing {
   }
 
   void setApplied(long index, long nextOffset, long maxTimestamp) {
-    nextOffsets[getSlot(index)] = nextOffset;
-    maxTimestamps[getSlot(index)] = maxTimestamp;
+    appliedValues[2 * getSlot(index)] = nextOffset;
+    appliedValues[2 * getSlot(index) + 1] = maxTimestamp;
   }
 
   /** Returns whether {@code target} follows every entry that has left the ring. */
@@ -89,7 +91,8 @@ final class EntryRing {
     long high = appliedIndex + 1;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (target.isAfter(middle, nextOffsets[getSlot(middle)], maxTimestamps[getSlot(middle)])) {
+      int slot = getSlot(middle);
+      if (target.isAfter(middle, appliedValues[2 * slot], appliedValues[2 * slot + 1])) {
         low = middle + 1;
       } else {
         high = middle;
@@ -115,8 +118,8 @@ final class EntryRing {
       freedBytes += getHeapSize(getEntry(firstIndex));
       int slot = getSlot(firstIndex);
       entries[slot] = null;
-      baseNextOffset = nextOffsets[slot];
-      baseMaxTimestamp = maxTimestamps[slot];
+      baseNextOffset = appliedValues[2 * slot];
+      baseMaxTimestamp = appliedValues[2 * slot + 1];
     }
     if (entries.length > MIN_CAPACITY && getCount() < entries.length / 8) {
       resizeArrays(Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(getCount())));
@@ -134,17 +137,14 @@ final class EntryRing {
 
   private void resizeArrays(int capacity) {
     @Nullable LogEntry[] newEntries = new LogEntry[capacity];
-    long[] newNextOffsets = new long[capacity];
-    long[] newMaxTimestamps = new long[capacity];
+    long[] newAppliedValues = new long[2 * capacity];
     for (long index = firstIndex; index <= lastIndex; index++) {
       int oldSlot = getSlot(index);
       int newSlot = (int) index & (capacity - 1);
       newEntries[newSlot] = entries[oldSlot];
-      newNextOffsets[newSlot] = nextOffsets[oldSlot];
-      newMaxTimestamps[newSlot] = maxTimestamps[oldSlot];
+      System.arraycopy(appliedValues, 2 * oldSlot, newAppliedValues, 2 * newSlot, 2);
     }
     entries = newEntries;
-    nextOffsets = newNextOffsets;
-    maxTimestamps = newMaxTimestamps;
+    appliedValues = newAppliedValues;
   }
 }

@@ -20,6 +20,7 @@ final class LogSegment {
   private List<IndexPoint> unqueuedPoints = new ArrayList<>();
   private long lastIndex;
   private long entryBytes;
+  private long unqueuedBytes;
   private long nextOffset;
   private long maxTimestamp;
   private long lastAppendMillis;
@@ -57,7 +58,7 @@ final class LogSegment {
   }
 
   long getUnqueuedBytes() {
-    return entryBytes - queuedInfo.end().entryBytes();
+    return unqueuedBytes;
   }
 
   long getLastAppendMillis() {
@@ -91,6 +92,7 @@ final class LogSegment {
   void addEntry(LogEntry entry, long newNextOffset, long newMaxTimestamp, long nowMillis) {
     lastIndex++;
     entryBytes += SegmentFile.getStoredSize(entry);
+    unqueuedBytes += SegmentFile.getStoredSize(entry);
     nextOffset = newNextOffset;
     maxTimestamp = newMaxTimestamp;
     lastAppendMillis = nowMillis;
@@ -105,6 +107,7 @@ final class LogSegment {
   List<IndexPoint> advanceQueuedInfo() {
     List<IndexPoint> points = unqueuedPoints;
     unqueuedPoints = new ArrayList<>();
+    unqueuedBytes = 0;
     queuedInfo =
         new SegmentInfo(
             queuedInfo.groupId(),

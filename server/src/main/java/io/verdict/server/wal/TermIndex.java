@@ -10,22 +10,37 @@ final class TermIndex {
 
   private final List<Run> runs = new ArrayList<>();
 
+  // A copy of the last run, which saves three cache misses on nearly every call.
+  private long lastRunFirstIndex;
+  private long lastTerm;
+
   TermIndex(List<Run> initialRuns) {
     runs.addAll(initialRuns);
+    copyLastRun();
   }
 
   long getTerm(long index) {
-    return runs.get(findRun(index)).term();
+    return index >= lastRunFirstIndex ? lastTerm : runs.get(findRun(index)).term();
   }
 
   /** Sets the term of the last entry, and forgets any entries after it. */
   void setLastTerm(long index, long term) {
+    if (index > lastRunFirstIndex && term == lastTerm) {
+      return;
+    }
     while (runs.get(runs.size() - 1).firstIndex() >= index) {
       runs.remove(runs.size() - 1);
     }
     if (runs.get(runs.size() - 1).term() != term) {
       runs.add(new Run(index, term));
     }
+    copyLastRun();
+  }
+
+  private void copyLastRun() {
+    Run run = runs.get(runs.size() - 1);
+    lastRunFirstIndex = run.firstIndex();
+    lastTerm = run.term();
   }
 
   void discardBefore(long index) {
@@ -37,8 +52,8 @@ final class TermIndex {
   }
 
   private int findRun(long index) {
+    int low = 0;
     int high = runs.size() - 1;
-    int low = runs.get(high).firstIndex() <= index ? high : 0;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (runs.get(middle).firstIndex() <= index) {

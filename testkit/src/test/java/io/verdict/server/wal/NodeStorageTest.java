@@ -1,0 +1,163 @@
+package io.verdict.server.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.server.raft.LogReader.EntryRange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class NodeStorageTest {
+  private final StorageFixture node = new StorageFixture();
+
+  @Test
+  void restartsDoNotAdvanceTheWalPosition() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(20);
+    long position = node.storage.getSyncedWalPosition();
+    for (int restart = 0; restart < 3; restart++) {
+      node.restart(StorageConfig.TINY);
+      assertThat(node.storage.getRecoveredWalPosition()).isEqualTo(position);
+      node.waitForCheckpoint();
+      assertThat(node.storage.getSyncedWalPosition()).isEqualTo(position);
+    }
+  }
+
+  @Test
+  void batchesQueuedDuringStallShareOneSync() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(5);
+    long syncCount = node.storage.getMetrics().walSyncCount();
+    node.disk.stallFor(Duration.ofMillis(300));
+    for (int batch = 0; batch < 20; batch++) {
+      node.appendEntries(1);
+      node.store.requestSync();
+      node.simulator.runFor(Duration.ofMillis(10));
+    }
+    assertThat(Duration.ofNanos(node.store.getStallNanos()))
+        .isBetween(Duration.ofMillis(199), Duration.ofMillis(200));
+    assertThat(node.trySync()).isTrue();
+    assertThat(node.store.getStallNanos()).isZero();
+    assertThat(node.storage.getMetrics().walSyncCount()).isEqualTo(syncCount + 1);
+  }
+
+  @Test
+  void idleStorageNeitherWritesNorTakesSnapshots() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(20);
+    node.waitForCheckpoint();
+    long operationCount = node.disk.getOperationCount();
+    int snapshotCount = node.snapshotCount;
+    node.simulator.runFor(Duration.ofMinutes(5));
+    assertThat(node.disk.getOperationCount()).isEqualTo(operationCount);
+
+    node.store.createLog(StorageFixture.GROUP_ID + 1, StorageFixture.BASE);
+    node.waitForCheckpoint();
+    assertThat(node.snapshotCount).isEqualTo(snapshotCount);
+  }
+
+  @Test
+  void cacheStaysWithinItsBudget() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(5000);
+    long cachedCount =
+        LongStream.rangeClosed(1, 5000)
+            .filter(index -> node.log.getCachedEntry(index) != null)
+            .count();
+    long maxCount =
+        StorageConfig.TINY.cacheBytes() / EntryRing.getHeapSize(StorageFixture.createEntry(1));
+    assertThat(cachedCount).isBetween(maxCount / 2, maxCount);
+    assertThat(node.log.getCachedEntry(5000)).isNotNull();
+  }
+
+  @Test
+  void readsOutsideTheRetainedOffsets() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(300);
+    node.log.deleteSegmentsThrough(200);
+    node.waitForCheckpoint();
+    node.restart(StorageConfig.TINY);
+    long baseIndex = node.log.getBaseIndex();
+    assertThat(baseIndex).isBetween(100L, 200L);
+
+    EntryRange first = node.waitForRead(callback -> node.log.readEntriesFromOffset(0, 1, callback));
+    assertThat(first.firstIndex()).isEqualTo(baseIndex + 1);
+    EntryRange pastEnd =
+        node.waitForRead(callback -> node.log.readEntriesFromTimestamp(3001, 1, callback));
+    assertThat(pastEnd).isEqualTo(new EntryRange(301, List.of()));
+    assertThat(node.readEntries(baseIndex)).isNull();
+    assertThat(node.readEntries(301)).isNull();
+  }
+
+  @Test
+  void retentionFreesSpaceWithinTheReserve() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.disk.setCapacityBytes(2 * StorageConfig.TINY.reserveBytes());
+    while (!node.store.isDiskFull()) {
+      node.commitEntries(5);
+    }
+    node.commitEntries(100);
+    node.log.deleteSegmentsThrough(node.log.getLastIndex());
+    node.simulator.runUntil(() -> !node.store.isDiskFull(), Duration.ofSeconds(1));
+  }
+
+  @Test
+  void resumesWhenSpaceReturns() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(100);
+    node.disk.setCapacityBytes(0);
+    do {
+      node.appendEntries(20);
+      node.applyEntries();
+    } while (node.trySync());
+    assertThat(node.store.isDiskFull()).isTrue();
+
+    node.disk.clearFaults();
+    assertThat(node.trySync()).isTrue();
+    node.waitForCheckpoint();
+    assertThat(node.store.isDiskFull()).isFalse();
+    long lastIndex = node.log.getLastIndex();
+    node.disk.setCapacityBytes(0);
+    node.restart(StorageConfig.TINY);
+    assertThat(node.log.getLastIndex()).isEqualTo(lastIndex);
+    assertThat(node.store.isDiskFull()).isTrue();
+  }
+
+  @Test
+  void closedStorageLeavesTheDiskUnchanged() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(100);
+    node.appendEntries(100);
+    node.applyEntries();
+    node.storage.close();
+    long operationCount = node.disk.getOperationCount();
+    node.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(node.disk.getOperationCount()).isEqualTo(operationCount);
+  }
+
+  @Test
+  void offlineReaderChangesNothing() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(100);
+    node.waitForCheckpoint();
+    node.log.setTermAndVote(4, 2);
+    node.commitEntries(10);
+    node.disk.crash();
+    long operationCount = node.disk.getOperationCount();
+
+    OfflineLogReader reader = OfflineLogReader.open(node.disk);
+    OfflineLogReader.LogSummary log = reader.getLogs().get(0);
+    assertThat(log)
+        .isEqualTo(
+            new OfflineLogReader.LogSummary(
+                StorageFixture.GROUP_ID, 4, 2, 0, 105, 110, log.snapshot()));
+    List<Long> indexes = new ArrayList<>();
+    reader.readEntries(
+        StorageFixture.GROUP_ID, 99, (index, entry) -> indexes.add(index) && index < 102);
+    assertThat(indexes).containsExactly(99L, 100L, 101L, 102L);
+    assertThat(node.disk.getOperationCount()).isEqualTo(operationCount);
+  }
+}
