@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       ClusterCommand.class,
       TopicCommand.class,
+      BrokerCommand.class,
       TransactionCommand.class,
       ConsumeCommand.class,
       BenchCommand.class,

@@ -24,6 +24,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
   private final EventLoop loop;
   private final ClusterClient cluster;
   private final Map<UUID, Request> requests = new LinkedHashMap<>();
+  private boolean closed;
 
   PendingAdminRequests(EventLoop loop, ClusterClient cluster) {
     this.loop = loop;
@@ -37,7 +38,9 @@ final class PendingAdminRequests implements ClusterView.Listener {
       Consumer<AdminResponse> callback) {
     Request request = new Request(operation, validateOnly, timeoutNanos, callback);
     requests.put(request.requestId, request);
-    if (requests.size() > MAX_PENDING_COUNT) {
+    if (closed) {
+      loop.execute(request::failAsClosed);
+    } else if (requests.size() > MAX_PENDING_COUNT) {
       loop.execute(
           () ->
               request.fail(
@@ -68,10 +71,8 @@ final class PendingAdminRequests implements ClusterView.Listener {
   }
 
   void close() {
-    for (Request request : List.copyOf(requests.values())) {
-      request.fail(
-          ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
-    }
+    closed = true;
+    List.copyOf(requests.values()).forEach(Request::failAsClosed);
   }
 
   @Override
@@ -137,6 +138,10 @@ final class PendingAdminRequests implements ClusterView.Listener {
       if (response != null && cluster.getMetadata().getVersion() >= response.metadataVersion()) {
         complete(response);
       }
+    }
+
+    void failAsClosed() {
+      fail(ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
     }
 
     /** Reports {@code error}, unless the leader has answered and only the metadata is late. */

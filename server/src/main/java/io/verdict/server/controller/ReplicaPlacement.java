@@ -4,7 +4,7 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.PriorityQueue;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -36,35 +36,72 @@ final class ReplicaPlacement {
       int[] topicGroupIds,
       int count,
       int replicationFactor) {
-    Int2IntCounterMap totalCounts = new Int2IntCounterMap(0);
-    Int2IntCounterMap topicCounts = new Int2IntCounterMap(0);
+    Loads loads = new Loads();
     metadata
         .getPartitions()
-        .forEach(partition -> totalCounts.incrementAndGet(partition.targetNodeIds()[0]));
+        .forEach(
+            partition -> loads.totalLeaderCounts.incrementAndGet(partition.targetNodeIds()[0]));
     for (int groupId : topicGroupIds) {
-      topicCounts.incrementAndGet(
-          Objects.requireNonNull(metadata.getPartition(groupId)).targetNodeIds()[0]);
+      loads.addToTopic(Objects.requireNonNull(metadata.getPartition(groupId)).targetNodeIds());
     }
-    List<List<BrokerMetadata>> replicaSets = createReplicaSets(brokers, replicationFactor);
-    // The cells take turns, so that a topic with few partitions still uses many brokers.
-    List<List<BrokerMetadata>> interleavedSets =
-        IntStream.range(0, replicaSets.size())
-            .boxed()
-            .sorted(Comparator.comparingInt(index -> index % replicationFactor))
-            .map(replicaSets::get)
-            .toList();
-    Comparator<List<BrokerMetadata>> byLeaderCount =
-        Comparator.<List<BrokerMetadata>>comparingInt(
-                replicas -> topicCounts.get(replicas.get(0).nodeId()))
-            .thenComparingInt(replicas -> totalCounts.get(replicas.get(0).nodeId()));
+    PriorityQueue<Candidate> candidates = new PriorityQueue<>(Candidate.ORDER);
+    for (List<BrokerMetadata> replicas : createReplicaSets(brokers, replicationFactor)) {
+      candidates.add(loads.createCandidate(replicas));
+    }
     List<List<BrokerMetadata>> placements = new ArrayList<>();
     while (placements.size() < count) {
-      List<BrokerMetadata> replicas = Collections.min(interleavedSets, byLeaderCount);
-      topicCounts.incrementAndGet(replicas.get(0).nodeId());
-      totalCounts.incrementAndGet(replicas.get(0).nodeId());
-      placements.add(replicas);
+      // Loads only grow, so the first candidate is the best one unless its own loads are outdated.
+      Candidate first = candidates.remove();
+      Candidate current = loads.createCandidate(first.replicas);
+      if (current.equals(first)) {
+        placements.add(first.replicas);
+        loads.addToTopic(first.replicas.stream().mapToInt(BrokerMetadata::nodeId).toArray());
+        loads.totalLeaderCounts.incrementAndGet(first.replicas.get(0).nodeId());
+      }
+      candidates.add(current);
     }
     return placements;
+  }
+
+  /**
+   * A replica set and its loads. The busiest member counts first, so that a cell whose extra broker
+   * shares a rack does not overload its members on the other racks.
+   */
+  private record Candidate(
+      List<BrokerMetadata> replicas,
+      int maxReplicaCount,
+      int topicLeaderCount,
+      int totalLeaderCount) {
+    static final Comparator<Candidate> ORDER =
+        Comparator.comparingInt(Candidate::maxReplicaCount)
+            .thenComparingInt(Candidate::topicLeaderCount)
+            .thenComparingInt(Candidate::totalLeaderCount)
+            .thenComparingInt(candidate -> candidate.replicas.get(0).nodeId());
+  }
+
+  /** Counts by node id. */
+  private static final class Loads {
+    final Int2IntCounterMap topicReplicaCounts = new Int2IntCounterMap(0);
+    final Int2IntCounterMap topicLeaderCounts = new Int2IntCounterMap(0);
+    final Int2IntCounterMap totalLeaderCounts = new Int2IntCounterMap(0);
+
+    void addToTopic(int[] nodeIds) {
+      topicLeaderCounts.incrementAndGet(nodeIds[0]);
+      Arrays.stream(nodeIds).forEach(topicReplicaCounts::incrementAndGet);
+    }
+
+    Candidate createCandidate(List<BrokerMetadata> replicas) {
+      int maxReplicaCount = 0;
+      for (BrokerMetadata broker : replicas) {
+        maxReplicaCount = Math.max(maxReplicaCount, topicReplicaCounts.get(broker.nodeId()));
+      }
+      int leaderId = replicas.get(0).nodeId();
+      return new Candidate(
+          replicas,
+          maxReplicaCount,
+          topicLeaderCounts.get(leaderId),
+          totalLeaderCounts.get(leaderId));
+    }
   }
 
   /** Returns the broker's rack. A broker without one is a failure domain of its own. */
