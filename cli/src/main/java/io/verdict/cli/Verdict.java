@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       ServerCommand.class,
       ClusterCommand.class,
       TopicCommand.class,

@@ -19,7 +19,7 @@ public sealed interface NodeMessage extends Message {
    * @param cpuNanos user and system CPU time of the process since it started
    */
   @Tag(2)
-  record NodeStatus(long requestId, int nodeId, long incarnationId, long cpuNanos)
+  record NodeStatus(long requestId, int nodeId, long incarnationId, int loopCount, long cpuNanos)
       implements NodeMessage {}
 
   /** A starting node asks what the receiver knows about the cluster and about the sender. */

@@ -158,6 +158,7 @@ public final class Node {
                     request.requestId(),
                     identity.nodeId(),
                     identity.incarnationId(),
+                    loops.size(),
                     environment.cpuNanos().getAsLong())));
     Witness witness =
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
