@@ -48,6 +48,7 @@ public sealed interface ControlMessage {
       long arrivedCheckouts,
       long committedCheckouts,
       long failedCheckouts,
+      long runningGenerators,
       long pendingRequests,
       long committedRecords,
       long deliveredRecords,

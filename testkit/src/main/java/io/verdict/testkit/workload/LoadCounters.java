@@ -9,10 +9,11 @@ import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** The live state of one process's generators and consumers. Reports come from the history. */
-public final class LoadCounters {
+final class LoadCounters {
   final LongAdder arrivedCheckouts = new LongAdder();
   final LongAdder committedCheckouts = new LongAdder();
   final LongAdder failedCheckouts = new LongAdder();
+  final LongAdder runningGenerators = new LongAdder();
   final LongAdder pendingRequests = new LongAdder();
   final LongAdder committedRecords = new LongAdder();
   final LongAdder deliveredRecords = new LongAdder();
@@ -26,7 +27,7 @@ public final class LoadCounters {
   }
 
   /** Returns how often each answer other than a commit was given, and each client error. */
-  public Map<String, Long> getReasonCounts() {
+  Map<String, Long> getReasonCounts() {
     Map<String, Long> counts = new TreeMap<>();
     reasonCounts.forEach((reason, count) -> counts.put(reason, count.sum()));
     return counts;
@@ -37,7 +38,7 @@ public final class LoadCounters {
     failure.compareAndSet(null, cause);
   }
 
-  public void throwIfFailed() {
+  void throwIfFailed() {
     Throwable cause = failure.get();
     if (cause != null) {
       throw new IllegalStateException("The load generator failed", cause);

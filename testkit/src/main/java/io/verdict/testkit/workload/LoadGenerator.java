@@ -61,16 +61,15 @@ final class LoadGenerator {
         slots.stream().map(ProducerSlot::openProducer).toArray(CompletableFuture[]::new));
   }
 
-  /** Generates load from {@code timeNanos} on. Until its end, that counts as a pending request. */
   void startLoad(long timeNanos) {
     startNanos = timeNanos;
     endNanos = timeNanos + workload.getLoadDuration().toNanos();
-    context.counters.pendingRequests.increment();
+    context.counters.runningGenerators.increment();
     long delayNanos = startNanos - context.getNanos();
     if (workload.rate().isUnlimited()) {
       context.scheduleTask(delayNanos, this::startClosedLoop);
       context.scheduleTask(
-          endNanos - context.getNanos(), context.counters.pendingRequests::decrement);
+          endNanos - context.getNanos(), context.counters.runningGenerators::decrement);
     } else {
       nextArrivalNanos = startNanos + drawIntervalNanos(peakRate * loadShare);
       context.scheduleTask(delayNanos, this::generateArrivals);
@@ -99,7 +98,7 @@ final class LoadGenerator {
       nextArrivalNanos += drawIntervalNanos(peakRate * loadShare);
     }
     if (nextArrivalNanos >= endNanos) {
-      context.counters.pendingRequests.decrement();
+      context.counters.runningGenerators.decrement();
     } else {
       long delayNanos = nextArrivalNanos - nowNanos;
       context.scheduleTask(

@@ -74,7 +74,8 @@ final class LoadMonitor {
     Workload.Checkouts checkouts = workload.checkouts();
     Duration timeout = checkouts.retryTimeout().plus(checkouts.thinkTime()).plus(COMPLETION_MARGIN);
     long deadlineSeconds = elapsedSeconds + timeout.toSeconds();
-    while (sumCounts(Counts::pendingRequests) > 0 && elapsedSeconds < deadlineSeconds) {
+    while (sumCounts(Counts::runningGenerators) + sumCounts(Counts::pendingRequests) > 0
+        && elapsedSeconds < deadlineSeconds) {
       followSecond(Phase.RESOLVE);
     }
   }

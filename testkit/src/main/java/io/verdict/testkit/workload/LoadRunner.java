@@ -107,12 +107,14 @@ final class LoadRunner {
 
   Counts getCounts() {
     counters.throwIfFailed();
-    // Read first: once it is 0, the other counts of checkouts are final.
+    // Read in this order, so that once both are 0, the counts of checkouts are final.
+    long runningGenerators = counters.runningGenerators.sum();
     long pendingRequests = counters.pendingRequests.sum();
     return new Counts(
         counters.arrivedCheckouts.sum(),
         counters.committedCheckouts.sum(),
         counters.failedCheckouts.sum(),
+        runningGenerators,
         pendingRequests,
         counters.committedRecords.sum(),
         counters.deliveredRecords.sum(),
