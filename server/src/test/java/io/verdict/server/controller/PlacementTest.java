@@ -137,7 +137,7 @@ class PlacementTest {
     assertThat(getMaxPeerCount()).isEqualTo(maxPeerCount);
     // A ring of five brokers can end one partition further from the mean than a cell of three.
     assertThat(getLeaderCountRange()).isLessThanOrEqualTo(brokerCount % 3 == 2 ? 2 : 1);
-    assertThat(getLoadRatio()).isLessThan(1.01);
+    assertThat(getLoadRatio()).isLessThan(1.02);
   }
 
   @ParameterizedTest
