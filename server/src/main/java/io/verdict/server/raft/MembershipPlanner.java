@@ -46,8 +46,11 @@ final class MembershipPlanner {
       }
     }
     if (areAllTargetsVoters()) {
+      // A reachable copy is given up only when every target has one.
+      boolean targetsCaughtUp = targetIds.stream().allMatch(this::isCaughtUp);
       membership.voters().stream()
           .filter(voter -> !targetIds.contains(voter.nodeId()))
+          .filter(voter -> targetsCaughtUp || !isReachable(voter))
           .sorted(Comparator.comparing(this::isReachable))
           .forEach(voter -> options.add(membership.removeVoter(voter, false)));
     }
@@ -69,6 +72,11 @@ final class MembershipPlanner {
       }
     }
     return true;
+  }
+
+  private boolean isCaughtUp(int nodeId) {
+    Node node = nodes.get(nodeId);
+    return node != null && node.caughtUp();
   }
 
   private boolean isReachable(Member member) {

@@ -81,8 +81,7 @@ final class AppointingController {
     RaftReplica leader = findCurrentLeader();
     return leader != null
         && Arrays.equals(leader.getTargetIds(), targetIds)
-        && leader.getReplicaLog().isMembershipCommitted()
-        && leader.getVoters().equals(cluster.getReplicaIds(targetIds));
+        && cluster.hasVoters(leader, targetIds);
   }
 
   void poll() {

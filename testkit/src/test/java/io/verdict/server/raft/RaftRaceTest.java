@@ -64,10 +64,16 @@ class RaftRaceTest {
   private void replaceCByDWithoutB() {
     cluster.foundGroup(PARTITION, A, B, C);
     cluster.getNode(D).openReplica(PARTITION, List.of());
-    Replica leader = cluster.appointLeader(PARTITION, A, 1);
+    RaftReplica leader = cluster.appointLeader(PARTITION, A, 1);
     cluster.runForMillis(500);
     connectOnly(A, C, D);
-    changeVoters(leader, A, B, D);
+    changeVoters(leader, A, B, C, D);
+    // The planner would wait for B to catch up, but safety must not depend on that policy.
+    Membership next =
+        leader.getReplicaLog().getMembership().removeVoter(getReplica(C).getMember(), false);
+    leader.getLeader().appendEntry(LogEntry.Type.MEMBERSHIP, next.encode());
+    leader.setTargetVoters(new int[] {A, B, D});
+    cluster.waitUntil(() -> leader.getVoters().equals(cluster.getReplicaIds(A, B, D)));
     cluster.commitCommands(leader, 1);
   }
 
@@ -152,10 +158,67 @@ class RaftRaceTest {
     cluster.runForMillis(500);
     assertThat(getReplica(B).getLastIndex()).isEqualTo(secondLeader.getLastIndex());
 
-    cluster.waitUntil(() -> getReplica(B).getReplicaLog().getSyncedIndex() > 1 || secondLeader.getReplicaLag(B) == 0);
+    cluster.waitUntil(
+        () ->
+            getReplica(B).getReplicaLog().getSyncedIndex() > 1
+                || secondLeader.getReplicaLag(B) == 0);
     assertThat(cluster.getNode(B).disk.durableLogs.get(PARTITION).entries)
         .extracting(LogEntry::term)
         .startsWith(1L, 2L);
+  }
+
+  @Test
+  void truncatedMembershipNoLongerCounts() {
+    cluster.foundGroup(PARTITION, A, B, C);
+    cluster.getNode(D).openReplica(PARTITION, List.of());
+    RaftReplica leader = cluster.appointLeader(PARTITION, A, 1);
+    cluster.runForMillis(500);
+    connectOnly(A, D);
+    leader.setTargetVoters(new int[] {A, B, C, D});
+    cluster.waitUntil(() -> leader.getReplicaLog().getMembership().voters().size() == 4);
+    connectOnly(B, C);
+    cluster.appointLeader(PARTITION, B, 2);
+
+    connectOnly(A, B, C);
+    cluster.waitUntil(() -> leader.getAppliedIndex() == 2);
+
+    assertThat(leader.getReplicaLog().getMembership().voters()).hasSize(3);
+  }
+
+  @Test
+  void snapshotDoesNotReplaceALogThatContainsIt() {
+    cluster.foundGroup(PARTITION, A, B, C);
+    Replica leader = cluster.appointLeader(PARTITION, C, 1);
+    cluster.commitCommands(leader, 5);
+    cluster.runForMillis(500);
+    cluster.compactLog(getReplica(B));
+    cluster.commitCommands(leader, 5);
+    connectOnly(A, B);
+    leader.appendEntry(cluster.createCommand());
+    cluster.commitCommands(cluster.appointLeader(PARTITION, B, 2), 1);
+    cluster.getNode(C).restart();
+    connectOnly(B, C);
+
+    Replica appointee = cluster.appointLeader(PARTITION, C, 3);
+
+    assertThat(appointee.getLog().getBaseIndex()).isZero();
+    assertThat(cluster.getNode(C).getCommandCount(PARTITION)).isEqualTo(11);
+  }
+
+  @Test
+  void reassignmentKeepsAReachableVoterWhileATargetIsDown() {
+    cluster.foundGroup(PARTITION, A, B, C);
+    cluster.getNode(D).openReplica(PARTITION, List.of());
+    Replica leader = cluster.appointLeader(PARTITION, A, 1);
+    cluster.getNode(B).kill();
+
+    leader.setTargetVoters(new int[] {A, B, D});
+    cluster.runForMillis(5000);
+    assertThat(leader.getVoters()).isEqualTo(cluster.getReplicaIds(A, B, C, D));
+
+    cluster.getNode(B).start();
+    cluster.getNode(B).openReplica(PARTITION, cluster.getReplicaIds(A, B, C));
+    changeVoters(leader, A, B, D);
   }
 
   /** Figure 8 of the Raft paper. */

@@ -86,7 +86,7 @@ class RaftRandomizedTest {
       endFaults();
       waitForConvergence();
       for (int groupId : groupIds) {
-        cluster.commitCommands(cluster.findLeader(groupId).getReplica(groupId), 1);
+        cluster.commitCommands(cluster.waitForLeader(groupId).getReplica(groupId), 1);
       }
       waitForConvergence();
       return cluster.simulator.getTraceHash();
@@ -212,10 +212,7 @@ class RaftRandomizedTest {
       }
       RaftTestNode node = cluster.findLeader(groupId);
       RaftReplica leader = node == null ? null : node.getReplica(groupId);
-      return leader != null
-          && leader.hasQuorum()
-          && leader.getReplicaLog().isMembershipCommitted()
-          && leader.getVoters().equals(cluster.getReplicaIds(controllerIds));
+      return leader != null && leader.hasQuorum() && cluster.hasVoters(leader, controllerIds);
     }
 
     private boolean hasConverged(int groupId) {

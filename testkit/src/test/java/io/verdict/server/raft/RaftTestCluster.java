@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** Simulated nodes with ids from 0, whose replicas are checked for safety throughout. */
@@ -63,6 +64,22 @@ final class RaftTestCluster {
 
   List<ReplicaId> getReplicaIds(int... nodeIds) {
     return Arrays.stream(nodeIds).mapToObj(id -> getNode(id).getReplicaId()).toList();
+  }
+
+  /** Returns whether the committed voters are exactly the durable replicas on {@code nodeIds}. */
+  boolean hasVoters(RaftReplica leader, int... nodeIds) {
+    int groupId = leader.getGroupId();
+    List<Member> members =
+        Arrays.stream(nodeIds)
+            .mapToObj(this::getNode)
+            .filter(node -> node.disk.durableLogs.containsKey(groupId))
+            .map(node -> node.getReplica(groupId))
+            .filter(Objects::nonNull)
+            .map(RaftReplica::getMember)
+            .toList();
+    return members.size() == nodeIds.length
+        && leader.getReplicaLog().isMembershipCommitted()
+        && leader.getReplicaLog().getMembership().voters().equals(members);
   }
 
   void foundGroup(int groupId, int... nodeIds) {
