@@ -12,7 +12,8 @@ final class Retention {
   private final Replica replica;
   private final SegmentHeads segmentHeads;
   private long logStartOffset;
-  private long firstCheckMillis = Long.MAX_VALUE;
+  private long lastSegmentBaseIndex = -1;
+  private long lastSegmentStartMillis;
 
   Retention(Partition partition, Replica replica, SegmentHeads segmentHeads) {
     this.partition = partition;
@@ -67,14 +68,14 @@ final class Retention {
   /** The last segment also rolls at the retention time, because only whole segments expire. */
   private boolean isRollDue(List<Segment> segments, long nowMillis, TopicConfig config) {
     Segment lastSegment = segments.get(segments.size() - 1);
-    firstCheckMillis = Math.min(firstCheckMillis, nowMillis);
-    long startMillis =
-        segments.size() > 1
-            ? segments.get(segments.size() - 2).lastAppendMillis()
-            : firstCheckMillis;
+    if (lastSegment.baseIndex() != lastSegmentBaseIndex) {
+      lastSegmentBaseIndex = lastSegment.baseIndex();
+      lastSegmentStartMillis =
+          segments.size() > 1 ? segments.get(segments.size() - 2).lastAppendMillis() : nowMillis;
+    }
     return lastSegment.sizeBytes() >= config.segmentBytes()
-        || nowMillis - startMillis > config.segmentMillis()
-        || isExpired(Math.min(startMillis, lastSegment.lastAppendMillis()), nowMillis, config);
+        || nowMillis - lastSegmentStartMillis > config.segmentMillis()
+        || isExpired(Math.min(lastSegmentStartMillis, lastSegment.lastAppendMillis()), nowMillis, config);
   }
 
   /** Deletes the segments before {@code index}, then before each index up to {@code lastIndex}. */

@@ -197,6 +197,15 @@ class WritePathTest {
   }
 
   @Test
+  void ignoresAppointmentOfPreviousIncarnation() {
+    fixture.nodes.get(1).losePower();
+    fixture.appointLeader(1);
+    fixture.restartNode(1);
+    fixture.runForMillis(3_000);
+    assertThat(producer.sendAndWait(producer.createWrite("a")).error()).isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
   void keepsReplicaWhileMetadataPredatesItsAssignment() {
     producer.commitValues("order");
     fixture.moveLeaderToSpareNode();
