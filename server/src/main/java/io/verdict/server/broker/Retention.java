@@ -75,7 +75,8 @@ final class Retention {
     }
     return lastSegment.sizeBytes() >= config.segmentBytes()
         || nowMillis - lastSegmentStartMillis > config.segmentMillis()
-        || isExpired(Math.min(lastSegmentStartMillis, lastSegment.lastAppendMillis()), nowMillis, config);
+        || isExpired(
+            Math.min(lastSegmentStartMillis, lastSegment.lastAppendMillis()), nowMillis, config);
   }
 
   /** Deletes the segments before {@code index}, then before each index up to {@code lastIndex}. */

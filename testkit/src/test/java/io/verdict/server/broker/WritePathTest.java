@@ -202,7 +202,8 @@ class WritePathTest {
     fixture.appointLeader(1);
     fixture.restartNode(1);
     fixture.runForMillis(3_000);
-    assertThat(producer.sendAndWait(producer.createWrite("a")).error()).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(producer.sendAndWait(producer.createWrite("a")).error())
+        .isEqualTo(ErrorCode.NOT_LEADER);
   }
 
   @Test
