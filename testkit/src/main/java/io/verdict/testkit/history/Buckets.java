@@ -1,5 +1,6 @@
 package io.verdict.testkit.history;
 
+import com.google.common.util.concurrent.Striped;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class Buckets<T> implements Closeable {
   private final int bucketCount;
   private final RowCodec<T> codec;
   private final @Nullable Path directory;
+  private final Striped<Lock> fileLocks = Striped.lock(64);
   private final List<T> memoryRows = new ArrayList<>();
 
   Buckets(int bucketCount, RowCodec<T> codec, Path parentDirectory) throws IOException {
@@ -112,15 +115,17 @@ final class Buckets<T> implements Closeable {
     }
 
     private void appendFrame(Path file, ByteBuffer frame) {
-      synchronized (Buckets.this) {
-        try (var channel =
-            Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-          while (frame.hasRemaining()) {
-            channel.write(frame);
-          }
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
+      Lock lock = fileLocks.get(file);
+      lock.lock();
+      try (var channel =
+          Files.newByteChannel(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        while (frame.hasRemaining()) {
+          channel.write(frame);
         }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } finally {
+        lock.unlock();
       }
     }
   }

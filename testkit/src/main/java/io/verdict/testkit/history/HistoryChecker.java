@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -146,25 +147,36 @@ public final class HistoryChecker {
     fencingChecker.checkFencing(facts, findings);
   }
 
-  /** Sorts several buckets in parallel, and then scans them in order. */
+  /** Takes several buckets in parallel, and then scans in order what spans more than one. */
   private void checkPartitions(Buckets<CommittedRecord> records) throws IOException {
     PartitionChecker checker = new PartitionChecker(facts, findings);
     for (int start = 0; start < records.getBucketCount(); start += threadCount) {
       int firstBucket = start;
       int bucketCount = Math.min(threadCount, records.getBucketCount() - firstBucket);
-      List<List<CommittedRecord>> sortedBuckets = new ArrayList<>();
-      for (int index = 0; index < bucketCount; index++) {
-        sortedBuckets.add(List.of());
-      }
+      List<List<CommittedRecord>> remainders =
+          new ArrayList<>(Collections.nCopies(bucketCount, List.of()));
       runInParallel(
           bucketCount,
-          threadIndex -> {
-            List<CommittedRecord> bucket = records.takeBucket(firstBucket + threadIndex);
-            bucket.sort(CommittedRecord.LOG_ORDER);
-            sortedBuckets.set(threadIndex, bucket);
-          });
-      sortedBuckets.forEach(bucket -> bucket.forEach(checker::checkRecord));
+          index ->
+              remainders.set(index, checkInnerPartitions(records.takeBucket(firstBucket + index))));
+      remainders.forEach(remainder -> remainder.forEach(checker::checkRecord));
     }
+  }
+
+  /** Returns the first and last partition's records, which may continue in adjacent buckets. */
+  private List<CommittedRecord> checkInnerPartitions(List<CommittedRecord> bucket) {
+    bucket.sort(CommittedRecord.LOG_ORDER);
+    PartitionChecker checker = new PartitionChecker(facts, findings);
+    List<CommittedRecord> remainder = new ArrayList<>();
+    for (CommittedRecord record : bucket) {
+      if (record.getPartitionKey() == bucket.get(0).getPartitionKey()
+          || record.getPartitionKey() == bucket.get(bucket.size() - 1).getPartitionKey()) {
+        remainder.add(record);
+      } else {
+        checker.checkRecord(record);
+      }
+    }
+    return remainder;
   }
 
   private interface Task {

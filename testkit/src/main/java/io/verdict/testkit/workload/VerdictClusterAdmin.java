@@ -7,9 +7,10 @@ import io.verdict.testkit.workload.Workload.Topic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** A Verdict cluster, whose nodes report their own CPU time. */
 final class VerdictClusterAdmin implements ClusterAdmin {
@@ -30,7 +31,9 @@ final class VerdictClusterAdmin implements ClusterAdmin {
 
   @Override
   public int countSocketsPerProducer() {
-    return status.getNodeIds().size() + status.shardLeaders().size();
+    // A client connects to each event loop of a node.
+    int maxLoopCount = readNodeStatuses().stream().mapToInt(NodeStatus::loopCount).max().orElse(1);
+    return status.getNodeIds().size() * maxLoopCount;
   }
 
   @Override
@@ -47,22 +50,25 @@ final class VerdictClusterAdmin implements ClusterAdmin {
     admin.createTopic(topic.name(), topic.partitionCount(), properties);
   }
 
-  /** A node that is down or slow is left out; its next reading covers the gap. */
   @Override
   public Map<Long, Long> readCpuNanos() {
-    List<CompletableFuture<NodeStatus>> requests =
+    return readNodeStatuses().stream()
+        .collect(Collectors.toMap(NodeStatus::incarnationId, NodeStatus::cpuNanos));
+  }
+
+  /** Leaves out a node that is down or slow; its next CPU reading covers the gap. */
+  private List<NodeStatus> readNodeStatuses() {
+    List<CompletableFuture<Optional<NodeStatus>>> requests =
         status.getNodeIds().stream()
-            .map(admin::getNodeStatusAsync)
-            .map(request -> request.orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+            .map(
+                nodeId ->
+                    admin
+                        .getNodeStatusAsync(nodeId)
+                        .thenApply(Optional::of)
+                        .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                        .exceptionally(failure -> Optional.empty()))
             .toList();
-    Map<Long, Long> cpuNanos = new ConcurrentHashMap<>();
-    for (CompletableFuture<NodeStatus> request : requests) {
-      request
-          .thenAccept(node -> cpuNanos.put(node.incarnationId(), node.cpuNanos()))
-          .exceptionally(failure -> null)
-          .join();
-    }
-    return cpuNanos;
+    return requests.stream().flatMap(request -> request.join().stream()).toList();
   }
 
   @Override

@@ -9,14 +9,18 @@ import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.ProducerOpen;
 import io.verdict.testkit.history.Event.Result;
 import io.verdict.testkit.history.Event.Subscription;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Builds a history step by step, 1 ms apart. It starts as a valid history of 40 checkouts. */
+/**
+ * Builds a history step by step, 1 ms apart. It starts valid, with 40 offsets in topics 0 and 1.
+ */
 final class HistoryFixture {
   static final int TIMEOUT_MILLIS = 5_000;
 
   final MemoryHistory history = new MemoryHistory();
-  private final long[] nextOffsets = new long[2];
+  private final Map<Integer, Long> nextOffsets = new HashMap<>();
   private long nowNanos;
   private long nextCheckoutId;
 
@@ -27,6 +31,8 @@ final class HistoryFixture {
     for (int index = 0; index < 40; index++) {
       begin(index % 2, Api.TRANSACTION).commit(Result.COMMITTED).deliverAll();
     }
+    // With a topic on each side, topic 0 is an inner partition when there is one bucket.
+    begin().commit(Result.COMMITTED).deliver(0, -1).deliver(1, -1);
   }
 
   void add(Event event) {
@@ -133,11 +139,11 @@ final class HistoryFixture {
     }
 
     TestAttempt deliver(int recordIndex, int topic) {
-      return deliverAt(recordIndex, topic, nextOffsets[topic], 0, true);
+      return deliverAt(recordIndex, topic, nextOffsets.getOrDefault(topic, 0L), 0, true);
     }
 
     TestAttempt deliverAt(int recordIndex, int topic, long offset, int consumer, boolean intact) {
-      nextOffsets[topic] = Math.max(nextOffsets[topic], offset + 1);
+      nextOffsets.merge(topic, offset + 1, Math::max);
       add(
           new Delivery(
               advanceTime(),
