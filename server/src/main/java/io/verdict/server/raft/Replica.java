@@ -42,8 +42,9 @@ public interface Replica {
 
   /**
    * Reports true once a majority has confirmed, after this call, that this replica still leads, and
-   * everything committed before the call is applied. Reports false if leadership or contact with a
-   * majority is lost first.
+   * everything committed before the call is applied. Reports false if leadership, or contact with a
+   * majority, is lost first; in the second case the term may continue, and the caller may ask
+   * again.
    */
   void confirmLeadership(Consumer<Boolean> callback);
 
