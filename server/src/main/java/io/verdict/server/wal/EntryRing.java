@@ -11,12 +11,18 @@ final class EntryRing {
   private static final int MIN_CAPACITY = 8;
 
   /** The heap that an entry takes besides its payload: two objects and its slots here. */
-  private static final int ENTRY_OVERHEAD_BYTES = 80;
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+  // The values that are kept for each applied entry.
+  private static final int NEXT_OFFSET = 0;
+  private static final int MAX_TIMESTAMP = 1;
+  private static final int HEAP_SIZE = 2;
+  private static final int VALUE_COUNT = 3;
 
   private @Nullable LogEntry[] entries = new LogEntry[MIN_CAPACITY];
 
-  /** Each slot's next offset and maximum timestamp, side by side in one cache line. */
-  private long[] appliedValues = new long[2 * MIN_CAPACITY];
+  /** Each slot's values, side by side, so that eviction does not touch the entries themselves. */
+  private long[] appliedValues = new long[VALUE_COUNT * MIN_CAPACITY];
 
   private long firstIndex;
   private long lastIndex;
@@ -53,6 +59,14 @@ final class EntryRing {
     return Objects.requireNonNull(findEntry(index));
   }
 
+  List<LogEntry> copyEntries(long fromIndex, long throughIndex) {
+    List<LogEntry> copy = new ArrayList<>((int) (throughIndex + 1 - fromIndex));
+    for (long index = fromIndex; index <= throughIndex; index++) {
+      copy.add(getEntry(index));
+    }
+    return copy;
+  }
+
   /** Copies the entries from one index through another, stopping at about {@code maxBytes}. */
   List<LogEntry> copyEntries(long fromIndex, long throughIndex, long maxBytes) {
     List<LogEntry> copy = new ArrayList<>();
@@ -76,8 +90,14 @@ final class EntryRing {
   }
 
   void setApplied(long index, long nextOffset, long maxTimestamp) {
-    appliedValues[2 * getSlot(index)] = nextOffset;
-    appliedValues[2 * getSlot(index) + 1] = maxTimestamp;
+    int start = VALUE_COUNT * getSlot(index);
+    appliedValues[start + NEXT_OFFSET] = nextOffset;
+    appliedValues[start + MAX_TIMESTAMP] = maxTimestamp;
+    appliedValues[start + HEAP_SIZE] = getHeapSize(getEntry(index));
+  }
+
+  private long getValue(long index, int valueIndex) {
+    return appliedValues[VALUE_COUNT * getSlot(index) + valueIndex];
   }
 
   /** Returns whether {@code target} follows every entry that has left the ring. */
@@ -91,8 +111,7 @@ final class EntryRing {
     long high = appliedIndex + 1;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      int slot = getSlot(middle);
-      if (target.isAfter(middle, appliedValues[2 * slot], appliedValues[2 * slot + 1])) {
+      if (target.isAfter(middle, getValue(middle, NEXT_OFFSET), getValue(middle, MAX_TIMESTAMP))) {
         low = middle + 1;
       } else {
         high = middle;
@@ -115,11 +134,10 @@ final class EntryRing {
   long removeThrough(long index) {
     long freedBytes = 0;
     for (; firstIndex <= index; firstIndex++) {
-      freedBytes += getHeapSize(getEntry(firstIndex));
-      int slot = getSlot(firstIndex);
-      entries[slot] = null;
-      baseNextOffset = appliedValues[2 * slot];
-      baseMaxTimestamp = appliedValues[2 * slot + 1];
+      freedBytes += getValue(firstIndex, HEAP_SIZE);
+      entries[getSlot(firstIndex)] = null;
+      baseNextOffset = getValue(firstIndex, NEXT_OFFSET);
+      baseMaxTimestamp = getValue(firstIndex, MAX_TIMESTAMP);
     }
     if (entries.length > MIN_CAPACITY && getCount() < entries.length / 8) {
       resizeArrays(Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(getCount())));
@@ -137,12 +155,17 @@ final class EntryRing {
 
   private void resizeArrays(int capacity) {
     @Nullable LogEntry[] newEntries = new LogEntry[capacity];
-    long[] newAppliedValues = new long[2 * capacity];
+    long[] newAppliedValues = new long[VALUE_COUNT * capacity];
     for (long index = firstIndex; index <= lastIndex; index++) {
       int oldSlot = getSlot(index);
       int newSlot = (int) index & (capacity - 1);
       newEntries[newSlot] = entries[oldSlot];
-      System.arraycopy(appliedValues, 2 * oldSlot, newAppliedValues, 2 * newSlot, 2);
+      System.arraycopy(
+          appliedValues,
+          VALUE_COUNT * oldSlot,
+          newAppliedValues,
+          VALUE_COUNT * newSlot,
+          VALUE_COUNT);
     }
     entries = newEntries;
     appliedValues = newAppliedValues;

@@ -301,7 +301,7 @@ final class StoredLog implements GroupLog {
     budget.onChunkQueued(heapBytes);
     LogSegment segment = lastSegment;
     long firstIndex = segment.getQueuedInfo().getLastIndex() + 1;
-    List<LogEntry> entries = ring.copyEntries(firstIndex, segment.getLastIndex(), Long.MAX_VALUE);
+    List<LogEntry> entries = ring.copyEntries(firstIndex, segment.getLastIndex());
     List<IndexPoint> points = segment.advanceQueuedInfo();
     SegmentInfo info = segment.getQueuedInfo();
     segmentStore.writeChunk(
@@ -462,7 +462,7 @@ final class StoredLog implements GroupLog {
             snapshot,
             terms.copyRunsThrough(appliedIndex),
             segments.stream().map(LogSegment::getQueuedInfo).toList(),
-            ring.copyEntries(appliedIndex + 1, getLastIndex(), Long.MAX_VALUE));
+            ring.copyEntries(appliedIndex + 1, getLastIndex()));
     return capturedState;
   }
 

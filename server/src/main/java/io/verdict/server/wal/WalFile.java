@@ -28,6 +28,10 @@ final class WalFile implements AutoCloseable {
   private static final int HEADER_BYTES = 28;
   private static final int ALIGNMENT = Long.BYTES;
   private static final int READ_AHEAD_BYTES = 256 << 10;
+
+  /** Bounds the pre-written data that a concurrent WAL fsync can queue behind. */
+  private static final int PREWRITE_SYNC_BYTES = 2 << 20;
+
   private static final String NAME_PATTERN = "[0-9]{16}\\.wal";
 
   private final Disk.File file;
@@ -72,6 +76,9 @@ final class WalFile implements AutoCloseable {
       ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, 64 << 10));
       for (long offset = file.getSize(); offset < sizeBytes; offset += zeros.capacity()) {
         file.write(zeros.clear().limit((int) Math.min(zeros.limit(), sizeBytes - offset)), offset);
+        if (offset % PREWRITE_SYNC_BYTES >= PREWRITE_SYNC_BYTES - zeros.capacity()) {
+          file.sync();
+        }
       }
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
       header.putInt(MAGIC).putInt(Encoding.FORMAT_VERSION).putLong(generation).putLong(tag);

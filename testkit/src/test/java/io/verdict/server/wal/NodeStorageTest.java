@@ -60,6 +60,36 @@ final class NodeStorageTest {
   }
 
   @Test
+  void checkpointCoversChangesThatWriteNoWalRecord() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(200);
+    node.appendEntries(3);
+    node.waitForCheckpoint();
+    node.applyEntries();
+    node.waitForCheckpoint();
+    node.restart(StorageConfig.TINY);
+    assertThat(node.log.getRecoveredCommitIndex()).isEqualTo(203);
+
+    node.waitForCheckpoint();
+    node.log.deleteSegmentsThrough(150);
+    long baseIndex = node.log.getBaseIndex();
+    node.waitForCheckpoint();
+    node.restart(StorageConfig.TINY);
+    assertThat(node.log.getBaseIndex()).isPositive().isEqualTo(baseIndex);
+  }
+
+  @Test
+  void captureCompletesOnlyOnceTheWalCoversIt() {
+    List<CheckpointCapture.Result> results = new ArrayList<>();
+    CheckpointCapture capture =
+        new CheckpointCapture(List.of(), List.of(), StorageConfig.TINY, () -> {}, results::add);
+    capture.captureNextLogs(100);
+    assertThat(capture.tryComplete(99)).isFalse();
+    assertThat(capture.tryComplete(100)).isTrue();
+    assertThat(results).containsExactly(new CheckpointCapture.Result(List.of(), List.of(), 100));
+  }
+
+  @Test
   void cacheStaysWithinItsBudget() throws IOException {
     node.restart(StorageConfig.TINY);
     node.commitEntries(5000);

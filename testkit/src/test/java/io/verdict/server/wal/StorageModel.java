@@ -6,6 +6,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Snapshot;
+import io.verdict.server.runtime.Worker;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
@@ -90,7 +91,8 @@ final class StorageModel {
           assertThat(failure).hasMessage("Injected fsync error");
           countEvent("halt after fsync error");
         });
-    NodeStorage recovered = NodeStorage.open(disk, process, process.getLoops(), newConfig);
+    NodeStorage recovered =
+        NodeStorage.open(disk, this::createWorker, process.getLoops(), newConfig);
     if (storage != null) {
       assertThat(recovered.getRecoveredWalPosition())
           .isGreaterThanOrEqualTo(storage.getSyncedWalPosition());
@@ -124,6 +126,18 @@ final class StorageModel {
       loop.loop.execute(loop::runOperations);
     }
     loadEnabled = true;
+  }
+
+  /** Creates a worker that sometimes falls behind the others; each empty task takes time. */
+  private Worker createWorker(String name) {
+    Worker worker = process.createWorker(name);
+    RandomGenerator random = simulator.getRandom();
+    return task -> {
+      for (int count = random.nextInt(20) == 0 ? random.nextInt(100) : 0; count > 0; count--) {
+        worker.submit(() -> {});
+      }
+      worker.submit(task);
+    };
   }
 
   /** Stops the load, and waits until every change is synced and every read has completed. */

@@ -59,6 +59,26 @@ final class StorageSimulationTest {
     assertThat(eventCounts.get("checkpoint")).isGreaterThan(900);
   }
 
+  /** Whatever the killed process left unsynced must not be lost after recovery has used it. */
+  @Test
+  void recoversFromKillAtEveryDiskOperationAndThenPowerLoss() throws IOException {
+    StorageConfig config = createConfig(1024, 4096, 8192);
+    for (int operationCount = 0; operationCount < 900; operationCount++) {
+      Simulator simulator = new Simulator(2);
+      SimulatedDisk disk = new SimulatedDisk(simulator);
+      StorageModel model = new StorageModel(simulator, disk, eventCounts);
+      disk.failAfterOperations(operationCount, () -> model.getProcess().kill());
+      if (tryStartNode(model, 2, config)) {
+        simulator.runUntil(() -> !model.getProcess().isAlive(), Duration.ofSeconds(60));
+      }
+      model.startNode(2, config);
+      simulator.runFor(Duration.ofMillis(operationCount % 10));
+      disk.crash();
+      model.startNode(2, config);
+      model.verifyAllEntries();
+    }
+  }
+
   private void runSeed(long seed) throws IOException {
     Simulator simulator = new Simulator(seed);
     RandomGenerator random = simulator.getRandom();
