@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -30,7 +31,7 @@ final class BatchEncoder {
   private final Compression compression;
 
   BatchEncoder(String compressionType) {
-    compression = Compression.of(compressionType).build();
+    compression = Compression.of(compressionType.toLowerCase(Locale.ROOT)).build();
     // Loads the codec now: a missing native library must not fail on the event loop.
     compressRecords(new byte[HEADER_BYTES + 1]);
   }

@@ -16,7 +16,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.CaseInsensitiveValidString;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Utils;
@@ -33,39 +32,39 @@ final class ClientConfig {
   private static final ConfigDef DEFINITION = new ConfigDef();
 
   static {
-    define("bootstrap.servers", Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
-    define("client.id", Type.STRING, "verdict-client", null);
-    define("default.api.timeout.ms", Type.INT, 30_000, atLeast(1));
-    define("retry.backoff.ms", Type.INT, 10, between(1, 1_000));
-    define("retry.backoff.max.ms", Type.INT, 200, between(1, 1_000));
-    define("max.block.ms", Type.INT, 30_000, atLeast(1));
-    define("transactional.id", Type.STRING, null, null);
+    define("bootstrap.servers", ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
+    define("client.id", ConfigDef.Type.STRING, "verdict-client", null);
+    define("default.api.timeout.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
+    define("retry.backoff.ms", ConfigDef.Type.INT, 10, between(1, 1_000));
+    define("retry.backoff.max.ms", ConfigDef.Type.INT, 200, between(1, 1_000));
+    define("max.block.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
+    define("transactional.id", ConfigDef.Type.STRING, null, null);
     define(
         "transaction.timeout.ms",
-        Type.INT,
+        ConfigDef.Type.INT,
         Limits.DEFAULT_TRANSACTION_TIMEOUT_MILLIS,
         between(1, Limits.MAX_TRANSACTION_TIMEOUT_MILLIS));
     define(
         "commit.timeout.ms",
-        Type.INT,
+        ConfigDef.Type.INT,
         MAX_COMMIT_TIMEOUT_MILLIS,
         between(1, MAX_COMMIT_TIMEOUT_MILLIS));
     define(
         "max.in.flight.transactions",
-        Type.INT,
+        ConfigDef.Type.INT,
         1_000,
         between(1, Limits.MAX_IN_FLIGHT_TRANSACTIONS));
-    define("buffer.memory", Type.LONG, 32L << 20, atLeast(1));
+    define("buffer.memory", ConfigDef.Type.LONG, 32L << 20, atLeast(1));
     define(
         "compression.type",
-        Type.STRING,
+        ConfigDef.Type.STRING,
         "none",
         CaseInsensitiveValidString.in("none", "gzip", "snappy", "lz4", "zstd"));
-    define("key.serializer", Type.CLASS, null, null);
-    define("value.serializer", Type.CLASS, null, null);
+    define("key.serializer", ConfigDef.Type.CLASS, null, null);
+    define("value.serializer", ConfigDef.Type.CLASS, null, null);
     // Common in Kafka configurations; the only accepted values describe what always happens.
-    define("acks", Type.STRING, "all", CaseInsensitiveValidString.in("all", "-1"));
-    define("enable.idempotence", Type.BOOLEAN, true, ClientConfig::requireTrue);
+    define("acks", ConfigDef.Type.STRING, "all", CaseInsensitiveValidString.in("all", "-1"));
+    define("enable.idempotence", ConfigDef.Type.BOOLEAN, true, ClientConfig::requireTrue);
   }
 
   private final Map<String, Object> properties = new TreeMap<>();
@@ -143,7 +142,7 @@ final class ClientConfig {
 
   private static void define(
       String name,
-      Type type,
+      ConfigDef.Type type,
       @Nullable Object defaultValue,
       ConfigDef.@Nullable Validator validator) {
     DEFINITION.define(name, type, defaultValue, validator, Importance.MEDIUM, "");

@@ -36,6 +36,8 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
    */
   abstract void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure);
 
+  abstract String describeWait();
+
   /** Called once, before the application learns the outcome. */
   void releaseResources() {}
 
@@ -50,7 +52,8 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
   }
 
   final Outcome expireAtDeadline() {
-    return expireCall(Unknown.Reason.TIMED_OUT, "commit.timeout.ms elapsed");
+    return expireCall(
+        Unknown.Reason.TIMED_OUT, "commit.timeout.ms elapsed while waiting for " + describeWait());
   }
 
   /** Runs the application's callbacks, so no lock may be held. Returns the first outcome. */

@@ -79,6 +79,12 @@ final class KeyedCommitCall extends CommitCall {
   }
 
   @Override
+  String describeWait() {
+    Transaction current = attempt;
+    return current == null || current.getOutcome() != null ? "a retry" : current.describeWait();
+  }
+
+  @Override
   void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure) {
     if (decided instanceof Committed committed) {
       completeCall(new Committed(committed.handle(), false, attemptCount, committed.positions()));

@@ -157,7 +157,7 @@ final class ProducerSession implements ClusterView.Listener {
       return;
     }
     long nowNanos = loop.getMonotonicNanos();
-    if (nowNanos >= callsDeadlineNanos) {
+    if (nowNanos >= callsDeadlineNanos && registry.hasCalls()) {
       registry.closeCalls();
       driver.advanceTime(nowNanos);
     }

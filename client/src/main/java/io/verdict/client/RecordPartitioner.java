@@ -2,11 +2,13 @@ package io.verdict.client;
 
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.transaction.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +57,7 @@ final class RecordPartitioner {
     int start = 0;
     while (start < pairs.length) {
       int groupId = (int) (pairs[start] >>> Integer.SIZE);
-      int end = start;
-      int batchBytes = 0;
-      while (end < pairs.length
-          && pairs[end] >>> Integer.SIZE == groupId
-          && batchBytes < TARGET_BATCH_BYTES) {
-        batchBytes += records.get((int) pairs[end++]).body().length;
-        batchBytes += BatchEncoder.MAX_RECORD_PREFIX_BYTES;
-      }
+      int end = findBatchEnd(records, pairs, start);
       int[] indexes = new int[end - start];
       for (int index = 0; index < indexes.length; index++) {
         indexes[index] = (int) pairs[start + index];
@@ -79,6 +74,36 @@ final class RecordPartitioner {
       start = end;
     }
     return writes;
+  }
+
+  /** Returns the index after the last of {@code pairs} that shares a batch with {@code start}. */
+  private int findBatchEnd(List<SerializedRecord> records, long[] pairs, int start) {
+    long groupId = pairs[start] >>> Integer.SIZE;
+    int end = start + 1;
+    if (end == pairs.length || pairs[end] >>> Integer.SIZE != groupId) {
+      return end;
+    }
+    SerializedRecord first = records.get((int) pairs[start]);
+    int freeBytes = getMaxBatchBytes(first.topic()) - BatchEncoder.HEADER_BYTES - getMaxSize(first);
+    for (; end < pairs.length && pairs[end] >>> Integer.SIZE == groupId; end++) {
+      freeBytes -= getMaxSize(records.get((int) pairs[end]));
+      if (freeBytes < 0) {
+        break;
+      }
+    }
+    return end;
+  }
+
+  private int getMaxBatchBytes(String topic) {
+    Map<String, String> configs =
+        Objects.requireNonNull(view.getMetadata().getTopic(topic)).configs();
+    return configs.containsKey("max.message.bytes")
+        ? Math.min(TARGET_BATCH_BYTES, TopicConfig.parse(configs).maxMessageBytes())
+        : TARGET_BATCH_BYTES;
+  }
+
+  private static int getMaxSize(SerializedRecord record) {
+    return BatchEncoder.MAX_RECORD_PREFIX_BYTES + record.body().length;
   }
 
   private int selectGroupId(Transaction transaction, SerializedRecord record) {

@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
@@ -20,8 +21,11 @@ public final class Transaction {
   /** Confined to the event loop. */
   final TransactionProgress progress = new TransactionProgress();
 
-  /** Orders the producer's calls for this transaction, and guards the fields below. */
+  /** Orders the producer's calls for this transaction, and guards its private fields. */
   final Object lock = new Object();
+
+  /** The latest retriable error, which explains a timeout. */
+  volatile ErrorCode lastError = ErrorCode.NONE;
 
   private final TransactionHandle handle;
   private List<SerializedRecord> buffer = List.of();
@@ -76,7 +80,16 @@ public final class Transaction {
   boolean markCommitSent() {
     synchronized (lock) {
       commitSent |= outcome == null;
+      lastError = ErrorCode.NONE;
       return commitSent;
+    }
+  }
+
+  /** Describes what a commit call is waiting for. */
+  String describeWait() {
+    synchronized (lock) {
+      return (commitSent ? "the decision of shard " + id.shard() : "the partition leaders")
+          + (lastError == ErrorCode.NONE ? "" : "; last error: " + lastError);
     }
   }
 

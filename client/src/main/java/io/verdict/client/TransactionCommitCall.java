@@ -19,6 +19,11 @@ final class TransactionCommitCall extends CommitCall {
   }
 
   @Override
+  String describeWait() {
+    return transaction.describeWait();
+  }
+
+  @Override
   void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure) {
     completeCall(decided);
   }

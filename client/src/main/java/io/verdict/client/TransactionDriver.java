@@ -104,6 +104,7 @@ final class TransactionDriver implements WriteSender.Listener {
       registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
       applyDecision(transaction, decision);
     } else if (status.error() == ErrorCode.NONE || RequestTable.isRetriable(status.error())) {
+      transaction.lastError = status.error();
       decisionRequests.resendAfterBackoff(request);
     } else {
       // The shard will never accept this request; an earlier copy of it may still have committed.
@@ -187,6 +188,11 @@ final class TransactionDriver implements WriteSender.Listener {
       }
       case WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
       case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
+      case LIMIT_EXCEEDED ->
+          failWrite(
+              transaction,
+              Unknown.Reason.REJECTED,
+              detail + "; check the topic's max.message.bytes");
       default -> failWrite(transaction, Unknown.Reason.REJECTED, detail);
     }
   }
@@ -313,7 +319,8 @@ final class TransactionDriver implements WriteSender.Listener {
     CommitCall call = transaction.getCommitCall();
     boolean callEnded = call != null && call.isDone();
     if (nowNanos >= transaction.deadlineNanos || callEnded) {
-      transaction.abortLocally(AbortReason.TIMED_OUT, "The transaction's timeout elapsed");
+      transaction.abortLocally(
+          AbortReason.TIMED_OUT, Decisions.describeReason(AbortReason.TIMED_OUT));
     }
     if (transaction.getOutcome() instanceof Aborted aborted) {
       propagateAbort(transaction, aborted, null);

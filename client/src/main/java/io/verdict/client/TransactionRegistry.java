@@ -36,7 +36,6 @@ final class TransactionRegistry {
   /** Begun and not yet decided by the shard; holding the slot until then keeps sequences dense. */
   private final Set<Transaction> transactions = new LinkedHashSet<>();
 
-  /** Unfinished calls. They share one timeout, so the first has the earliest deadline. */
   private final Set<CommitCall> calls = new LinkedHashSet<>();
 
   private final long[] nextSequences;
@@ -117,10 +116,9 @@ final class TransactionRegistry {
   synchronized List<CommitCall> getCallsDueBy(long deadlineNanos) {
     List<CommitCall> dueCalls = new ArrayList<>();
     for (CommitCall call : calls) {
-      if (call.deadlineNanos > deadlineNanos) {
-        break;
+      if (call.deadlineNanos <= deadlineNanos) {
+        dueCalls.add(call);
       }
-      dueCalls.add(call);
     }
     return dueCalls;
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers writes to partition leaders, in order per partition, until each is acknowledged or
@@ -49,6 +50,15 @@ final class WriteSender {
     Queue(int groupId) {
       this.groupId = groupId;
     }
+
+    @Nullable Write findPendingWrite(long sequence) {
+      for (Write write : writes) {
+        if (write.sequence >= sequence) {
+          return write.sequence == sequence && write.batch != null ? write : null;
+        }
+      }
+      return null;
+    }
   }
 
   WriteSender(EventLoop loop, ClusterView view, ClientConfig config, Listener listener) {
@@ -83,27 +93,21 @@ final class WriteSender {
 
   void receiveResponse(BrokerMessage.WriteResponse response) {
     Queue queue = queueByGroup.get(response.groupId());
-    if (queue == null) {
+    Write write = queue == null ? null : queue.findPendingWrite(response.writeSequence());
+    if (queue == null || write == null) {
       return;
     }
     ErrorCode error = response.error();
-    // The broker's metadata may lag; a topic that was really deleted fails in the resend.
-    if (RequestTable.isRetriable(error)
-        || error == ErrorCode.OUT_OF_ORDER_WRITE
-        || error == ErrorCode.UNKNOWN_TOPIC) {
-      if (response.writeSequence() >= queue.writes.getFirst().sequence) {
-        queue.firstUnsentSequence = 0;
-        resendTimer.recordFailure(queue);
-      }
-      return;
-    }
-    for (Write write : queue.writes) {
-      if (write.sequence >= response.writeSequence()) {
-        if (write.sequence == response.writeSequence() && write.batch != null) {
-          completeWrite(queue, write, response);
-        }
-        return;
-      }
+    if (error == ErrorCode.NONE) {
+      resendTimer.recordProgress(queue);
+      finishWrite(write);
+      listener.onWriteAcknowledged(write, response.baseOffset());
+    } else if (isRetriable(error)) {
+      write.transaction.lastError = error;
+      queue.firstUnsentSequence = 0;
+      resendTimer.recordFailure(queue);
+    } else {
+      listener.onWriteFailed(write, error);
     }
   }
 
@@ -135,14 +139,11 @@ final class WriteSender {
     resendTimer.cancelTimer();
   }
 
-  private void completeWrite(Queue queue, Write write, BrokerMessage.WriteResponse response) {
-    if (response.error() == ErrorCode.NONE) {
-      resendTimer.recordProgress(queue);
-      finishWrite(write);
-      listener.onWriteAcknowledged(write, response.baseOffset());
-    } else {
-      listener.onWriteFailed(write, response.error());
-    }
+  /** A broker's metadata may lag; a topic that was really deleted fails in the resend. */
+  private static boolean isRetriable(ErrorCode error) {
+    return RequestTable.isRetriable(error)
+        || error == ErrorCode.OUT_OF_ORDER_WRITE
+        || error == ErrorCode.UNKNOWN_TOPIC;
   }
 
   private void finishWrite(Write write) {

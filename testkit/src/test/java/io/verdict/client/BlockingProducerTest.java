@@ -1,0 +1,138 @@
+package io.verdict.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.netty.NettyNetwork;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The behavior that depends on real threads. */
+@Timeout(60)
+@SuppressWarnings("FutureReturnValueIgnored")
+class BlockingProducerTest {
+  private static final ProducerRecord<String, String> RECORD = new ProducerRecord<>("orders", "a");
+
+  private final NettyNetwork network = new NettyNetwork("scripted", 1, Throwable::printStackTrace);
+  private final Semaphore commitRequests = new Semaphore(0);
+  private ScriptedCluster cluster;
+  private VerdictProducer<String, String> producer;
+
+  @BeforeEach
+  void openProducer() throws IOException {
+    Address address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+    }
+    cluster = new ScriptedCluster(network, address);
+    producer =
+        VerdictProducer.open(
+            Map.of(
+                "bootstrap.servers",
+                address.toString(),
+                "key.serializer",
+                StringSerializer.class,
+                "value.serializer",
+                StringSerializer.class,
+                "buffer.memory",
+                10_000,
+                "commit.timeout.ms",
+                4_000));
+  }
+
+  @AfterEach
+  void closeProducer() {
+    producer.close(Duration.ZERO);
+    network.close();
+  }
+
+  @Test
+  void waitsForBufferMemoryInALargeTransaction() {
+    Transaction transaction = producer.beginTransaction();
+    for (int index = 0; index < 2_000; index++) {
+      producer.sendRecord(transaction, RECORD);
+    }
+
+    assertThat(((Committed) producer.commitTransaction(transaction)).positions()).hasSize(2_000);
+  }
+
+  @Test
+  void endsCallsWhileACallbackBlocksTheEventLoop() throws Exception {
+    Semaphore callbacks = new Semaphore(0);
+    Transaction unsent = beginWithRecord();
+    holdCommitRequests();
+    CompletableFuture<Outcome> blocking = producer.commitTransactionAsync(beginWithRecord());
+    blocking.thenRun(callbacks::acquireUninterruptibly);
+    commitRequests.acquire();
+    Thread.sleep(200);
+    // These expire after the first call, whose callback then occupies the thread that ended it.
+    CompletableFuture<Outcome> keyed = producer.commitRecordsAsync("key", List.of(RECORD));
+    CompletableFuture<Outcome> sent = producer.commitTransactionAsync(beginWithRecord());
+
+    try {
+      assertThat(keyed.get()).isInstanceOf(Unknown.class);
+      assertThat(sent.get()).isInstanceOf(Unknown.class);
+      assertThat(producer.commitTransaction(unsent)).isNotInstanceOf(Committed.class);
+    } finally {
+      callbacks.release();
+    }
+  }
+
+  @Test
+  void mapsInterruptionToAnOutcome() throws InterruptedException {
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    Thread.currentThread().interrupt();
+    assertThat(producer.commitTransaction(beginWithRecord())).isInstanceOf(Aborted.class);
+    assertThat(Thread.interrupted()).isTrue();
+
+    holdCommitRequests();
+    Transaction sent = beginWithRecord();
+    producer.commitTransactionAsync(sent);
+    commitRequests.acquire();
+    Thread.currentThread().interrupt();
+    assertThat(((Unknown) producer.commitTransaction(sent)).reason())
+        .isEqualTo(Unknown.Reason.INTERRUPTED);
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
+  void mapsCloseToAnOutcome() throws InterruptedException {
+    holdCommitRequests();
+    CompletableFuture<Outcome> commit = producer.commitTransactionAsync(beginWithRecord());
+    commitRequests.acquire();
+
+    producer.close(Duration.ZERO);
+
+    assertThat(((Unknown) commit.getNow(null)).reason()).isEqualTo(Unknown.Reason.CLOSED);
+  }
+
+  private void holdCommitRequests() {
+    cluster.holdFilter =
+        message -> {
+          if (message instanceof CommitTransaction) {
+            commitRequests.release();
+          }
+          return message instanceof CommitTransaction;
+        };
+  }
+
+  private Transaction beginWithRecord() {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, RECORD);
+    return transaction;
+  }
+}

@@ -1,0 +1,265 @@
+package io.verdict.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.ControllerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.Network;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.TransactionId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * One node that models a whole cluster in memory, for one transactional id. Tests choose which
+ * requests it delays or rejects.
+ */
+final class ScriptedCluster implements ConnectionHandler {
+  static final UUID CLUSTER_ID = new UUID(1, 2);
+  static final int SHARD_COUNT = 2;
+  static final int PARTITION_COUNT = 4;
+  static final long LOG_TIME_MILLIS = 7_000;
+
+  private static final int NODE_ID = 1;
+
+  /** Matching requests are kept until {@link #deliverHeldRequests}. */
+  volatile Predicate<Message> holdFilter = message -> false;
+
+  Function<Message, ErrorCode> errorInjector = message -> ErrorCode.NONE;
+  boolean hasQuorum = true;
+  long term = 1;
+
+  /** Set to close the current epoch as idle. */
+  boolean epochClosed;
+
+  final Map<TransactionId, Decision> decisions = new HashMap<>();
+
+  private final Address address;
+  private final ConcurrentLinkedQueue<Message> requests = new ConcurrentLinkedQueue<>();
+  private final List<Runnable> heldRequests = new ArrayList<>();
+  private final Set<Connection> subscribers = new LinkedHashSet<>();
+  private final List<MetadataDelta.Change> metadata = new ArrayList<>();
+  private final Map<Long, Integer> epochByOpenRequest = new HashMap<>();
+  private final List<Long> openRequestIds = new ArrayList<>();
+  private final Map<String, TransactionId> keyWinners = new HashMap<>();
+  private final Set<String> closedKeys = new HashSet<>();
+  private final Map<Integer, List<StoredRecord>> logs = new HashMap<>();
+  private final Map<WriteStream, Long> nextSequences = new HashMap<>();
+  private int epoch = -1;
+  private int nextGroupId = GroupIds.FIRST_PARTITION;
+
+  private record StoredRecord(TransactionId transactionId, String value) {}
+
+  private record WriteStream(long producerId, int epoch, int groupId) {}
+
+  ScriptedCluster(Network network, Address address) {
+    this.address = address;
+    setBrokerAlive(true);
+    createTopic("orders");
+    network.setLocalIdentity(new NodeIdentity(CLUSTER_ID, NODE_ID, 1, 1));
+    try {
+      network.listen(address, loopIndex -> this);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    var loop = network.getLoops().get(0);
+    loop.execute(
+        () -> loop.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(100), this::sendUpdates));
+  }
+
+  void setBrokerAlive(boolean alive) {
+    metadata.add(
+        new MetadataDelta.SetBroker(
+            new BrokerMetadata(NODE_ID, 1, 1, address, null, alive, false)));
+  }
+
+  void createTopic(String name) {
+    int[] groupIds = IntStream.range(nextGroupId, nextGroupId + PARTITION_COUNT).toArray();
+    nextGroupId += PARTITION_COUNT;
+    int[] nodeIds = {NODE_ID};
+    metadata.add(
+        new MetadataDelta.SetTopic(
+            new TopicMetadata(new UUID(0, name.hashCode()), name, groupIds, Map.of())));
+    metadata.add(new MetadataDelta.SetReplicas(groupIds, nodeIds, nodeIds, List.of()));
+    metadata.add(new MetadataDelta.SetLeader(groupIds, new int[PARTITION_COUNT], NODE_ID, 1));
+  }
+
+  void deleteTopic(String name) {
+    metadata.add(new MetadataDelta.RemoveTopic(new UUID(0, name.hashCode())));
+  }
+
+  void deliverHeldRequests() {
+    holdFilter = message -> false;
+    heldRequests.forEach(Runnable::run);
+    heldRequests.clear();
+  }
+
+  /** Returns every request of {@code type} that has arrived, including held ones. */
+  <T> List<T> getRequests(Class<T> type) {
+    return requests.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns what a consumer of a partition of {@code orders} would read. */
+  List<String> getCommittedValues(int partition) {
+    return logs.getOrDefault(GroupIds.FIRST_PARTITION + partition, List.of()).stream()
+        .filter(record -> decisions.containsKey(record.transactionId()))
+        .filter(record -> decisions.get(record.transactionId()).isCommitted())
+        .map(StoredRecord::value)
+        .toList();
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    requests.add(message);
+    if (holdFilter.test(message)) {
+      heldRequests.add(() -> answerRequest(connection, message));
+    } else {
+      answerRequest(connection, message);
+    }
+  }
+
+  private void answerRequest(Connection connection, Message message) {
+    ErrorCode error = errorInjector.apply(message);
+    if (message instanceof ControllerMessage.GetDescription) {
+      var controllers = List.of(new ClusterDescription.Controller(NODE_ID, address));
+      connection.send(
+          new ControllerMessage.Description(
+              new ClusterDescription(CLUSTER_ID, SHARD_COUNT, controllers)));
+    } else if (message instanceof ControllerMessage.Subscribe) {
+      subscribers.add(connection);
+      sendUpdates();
+    } else if (message instanceof CoordinatorMessage.OpenProducer open) {
+      connection.send(openProducer(open));
+    } else if (message instanceof BrokerMessage.Write write) {
+      connection.send(appendWrite(write, error));
+    } else if (message instanceof CoordinatorMessage.CommitTransaction commit) {
+      if (error == ErrorCode.NONE) {
+        decisions.computeIfAbsent(commit.transactionId(), id -> decideCommit(commit));
+      }
+      sendStatus(connection, commit.transactionId(), error);
+    } else if (message instanceof CoordinatorMessage.AbortTransaction abort) {
+      if (error == ErrorCode.NONE) {
+        decisions.putIfAbsent(abort.transactionId(), new Decision(abort.reason(), null, 1));
+      }
+      sendStatus(connection, abort.transactionId(), error);
+    } else if (message instanceof CoordinatorMessage.GetTransactionStatus status) {
+      sendStatus(connection, status.transactionId(), error);
+    } else if (message instanceof CoordinatorMessage.LookupKey lookup) {
+      sendKeyStatus(connection, lookup.requestId(), lookup.key(), error);
+    } else if (message instanceof CoordinatorMessage.ResolveKey resolve) {
+      closedKeys.add(resolve.key());
+      sendKeyStatus(connection, resolve.requestId(), resolve.key(), error);
+    }
+  }
+
+  private void sendUpdates() {
+    List<ControllerMessage.Leadership> leaderships =
+        IntStream.rangeClosed(0, hasQuorum ? SHARD_COUNT : -1)
+            .mapToObj(groupId -> new ControllerMessage.Leadership(groupId, term))
+            .toList();
+    byte[] snapshot = MetadataDelta.CODEC.encode(new MetadataDelta(metadata));
+    for (Connection subscriber : subscribers) {
+      subscriber.send(new ControllerMessage.Announcement(metadata.size(), leaderships));
+      subscriber.send(new ControllerMessage.MetadataUpdate(0, metadata.size(), snapshot));
+    }
+  }
+
+  private Message openProducer(CoordinatorMessage.OpenProducer open) {
+    if (!epochByOpenRequest.containsKey(open.requestId())) {
+      if (open.previousEpoch() >= 0 && open.previousEpoch() != epoch) {
+        return new CoordinatorMessage.OpenProducerResponse(
+            open.requestId(), ErrorCode.PRODUCER_FENCED, -1, -1, new long[0]);
+      }
+      epochClosed = false;
+      epochByOpenRequest.put(open.requestId(), open.transactionalId() == null ? 0 : ++epoch);
+      openRequestIds.add(open.requestId());
+    }
+    return new CoordinatorMessage.OpenProducerResponse(
+        open.requestId(),
+        ErrorCode.NONE,
+        open.transactionalId() == null ? 1 + openRequestIds.indexOf(open.requestId()) : 0,
+        epochByOpenRequest.get(open.requestId()),
+        new long[] {LOG_TIME_MILLIS, LOG_TIME_MILLIS});
+  }
+
+  private Message appendWrite(BrokerMessage.Write write, ErrorCode injectedError) {
+    WriteStream stream =
+        new WriteStream(
+            write.transactionId().producerId(), write.transactionId().epoch(), write.groupId());
+    long expectedSequence =
+        Math.max(nextSequences.getOrDefault(stream, 0L), write.lowestPendingSequence());
+    ErrorCode error =
+        injectedError == ErrorCode.NONE && write.writeSequence() > expectedSequence
+            ? ErrorCode.OUT_OF_ORDER_WRITE
+            : injectedError;
+    long baseOffset = -1;
+    if (error == ErrorCode.NONE && write.writeSequence() == expectedSequence) {
+      List<StoredRecord> log = logs.computeIfAbsent(write.groupId(), unused -> new ArrayList<>());
+      baseOffset = log.size();
+      nextSequences.put(stream, expectedSequence + 1);
+      for (var record : MemoryRecords.readableRecords(ByteBuffer.wrap(write.batch())).records()) {
+        log.add(new StoredRecord(write.transactionId(), UTF_8.decode(record.value()).toString()));
+      }
+    }
+    return new BrokerMessage.WriteResponse(
+        write.groupId(), write.writeSequence(), error, baseOffset);
+  }
+
+  private Decision decideCommit(CoordinatorMessage.CommitTransaction commit) {
+    if (epochClosed || commit.transactionId().epoch() < epoch) {
+      return new Decision(AbortReason.FENCED, null, 1);
+    }
+    String key = commit.idempotencyKey();
+    if (keyWinners.containsKey(key)) {
+      return new Decision(AbortReason.DUPLICATE_KEY, keyWinners.get(key), 1);
+    }
+    if (closedKeys.contains(key)) {
+      return new Decision(AbortReason.KEY_CLOSED, null, 1);
+    }
+    if (key != null) {
+      keyWinners.put(key, commit.transactionId());
+    }
+    return new Decision(null, null, 1);
+  }
+
+  private void sendStatus(Connection connection, TransactionId id, ErrorCode error) {
+    Decision decision = error == ErrorCode.NONE ? decisions.get(id) : null;
+    connection.send(new CoordinatorMessage.TransactionStatus(id, error, decision, LOG_TIME_MILLIS));
+  }
+
+  private void sendKeyStatus(Connection connection, long requestId, String key, ErrorCode error) {
+    KeyState unusedState = closedKeys.contains(key) ? KeyState.CLOSED : KeyState.NOT_FOUND;
+    KeyState state = keyWinners.containsKey(key) ? KeyState.COMMITTED : unusedState;
+    connection.send(
+        new CoordinatorMessage.KeyStatus(requestId, error, state, keyWinners.get(key), 1, 1_000));
+  }
+}

@@ -1,0 +1,321 @@
+package io.verdict.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@SuppressWarnings("FutureReturnValueIgnored")
+class TransactionTest extends SimulatedClientFixture {
+  private final VerdictProducer<String, String> producer = openProducer(Map.of());
+
+  @Test
+  void reportsPositionsInSendOrder() {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, createRecord(2, "a"));
+    producer.sendRecord(transaction, createRecord(1, "b"));
+    producer.sendRecord(transaction, createRecord(2, "c"));
+    awaitResult(producer.flushTransactionAsync(transaction));
+    producer.sendRecord(transaction, createRecord(1, "d"));
+
+    Committed committed = (Committed) awaitResult(producer.commitTransactionAsync(transaction));
+
+    assertThat(committed.positions())
+        .containsExactly(
+            new RecordPosition("orders", 2, 0),
+            new RecordPosition("orders", 1, 0),
+            new RecordPosition("orders", 2, 1),
+            new RecordPosition("orders", 1, 1));
+    assertThat(cluster.getCommittedValues(2)).containsExactly("a", "c");
+    assertThat(cluster.getRequests(CommitTransaction.class).get(0).participantGroupIds())
+        .hasSize(2);
+    assertThat(awaitResult(producer.commitTransactionAsync(transaction))).isEqualTo(committed);
+  }
+
+  @Test
+  void splitsLargeTransactionsIntoBatches() {
+    Transaction transaction = producer.beginTransaction();
+    List<String> values =
+        IntStream.range(0, 12).mapToObj(index -> index + "x".repeat(200_000)).toList();
+    values.forEach(value -> producer.sendRecord(transaction, createRecord(0, value)));
+    waitUntil(() -> !cluster.getRequests(BrokerMessage.Write.class).isEmpty());
+
+    assertThat(awaitResult(producer.commitTransactionAsync(transaction)))
+        .isInstanceOf(Committed.class);
+    assertThat(cluster.getCommittedValues(0)).isEqualTo(values);
+    assertThat(cluster.getRequests(BrokerMessage.Write.class))
+        .allMatch(write -> write.batch().length <= Limits.MAX_BATCH_BYTES / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void keepsFlushOrderThroughErrorsLossAndResets(long seed) {
+    Random random = new Random(seed);
+    simulator.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(20));
+    cluster.errorInjector =
+        message -> random.nextInt(40) == 0 ? ErrorCode.NOT_LEADER : ErrorCode.NONE;
+    cluster.holdFilter = message -> message instanceof CommitTransaction && random.nextInt(20) == 0;
+    List<String> expected = new ArrayList<>();
+    List<CompletableFuture<Outcome>> commits = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      Transaction transaction = beginWithValue(producer, "value-" + index);
+      if (random.nextInt(10) == 0) {
+        producer.flushTransactionAsync(transaction);
+        simulator.schedule(Duration.ofMillis(5), () -> producer.abortTransactionAsync(transaction));
+      } else {
+        expected.add("value-" + index);
+        commits.add(producer.commitTransactionAsync(transaction));
+      }
+      if (random.nextInt(50) == 0) {
+        simulator.getNetwork().resetConnections("client");
+      }
+      runForMillis(random.nextInt(20));
+    }
+
+    waitUntil(() -> cluster.decisions.size() == 300);
+    assertThat(commits).allMatch(commit -> awaitResult(commit) instanceof Committed);
+    assertThat(cluster.getCommittedValues(0)).isEqualTo(expected);
+  }
+
+  @Test
+  void abortsWithinTheBoundWhileAWriteIsUnacknowledged() {
+    cluster.errorInjector =
+        message -> message instanceof BrokerMessage.Write ? ErrorCode.DISK_FULL : ErrorCode.NONE;
+
+    Aborted aborted =
+        (Aborted) awaitResult(producer.commitTransactionAsync(beginWithValue(producer, "a")));
+
+    assertThat(aborted.reason()).isEqualTo(AbortReason.TIMED_OUT);
+    assertThat(aborted.detail()).contains("DISK_FULL");
+    assertThat(cluster.getRequests(CommitTransaction.class)).isEmpty();
+  }
+
+  @Test
+  void answersUnknownWithinTheBoundOnceTheCommitRequestHasLeft() {
+    cluster.holdFilter =
+        message -> message instanceof CommitTransaction || message instanceof AbortTransaction;
+    Transaction transaction = beginWithValue(producer, "a");
+    CompletableFuture<Outcome> commit = producer.commitTransactionAsync(transaction);
+    waitUntil(() -> !cluster.getRequests(CommitTransaction.class).isEmpty());
+    CompletableFuture<Outcome> lateAbort = producer.abortTransactionAsync(transaction);
+
+    Unknown unknown = (Unknown) awaitResult(commit);
+
+    assertThat(unknown.handle()).isEqualTo(transaction.getHandle());
+    assertThat(lateAbort).isCompletedWithValue(unknown);
+    cluster.deliverHeldRequests();
+    assertThat(awaitResult(openAdmin().resolveOutcomeAsync(unknown.handle())))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void neverCommitsAnAbandonedWriteThatIsAcknowledgedLater() {
+    cluster.holdFilter =
+        message -> message instanceof BrokerMessage.Write write && write.writeSequence() == 0;
+    Transaction abandoned = beginWithValue(producer, "abandoned");
+    CompletableFuture<Outcome> abandonedCommit = producer.commitTransactionAsync(abandoned);
+    CompletableFuture<Outcome> nextCommit =
+        producer.commitTransactionAsync(beginWithValue(producer, "next"));
+    runForMillis(500);
+    assertThat(nextCommit).isNotDone();
+
+    assertThat(producer.abortTransaction(abandoned)).isInstanceOf(Aborted.class);
+    assertThat(awaitResult(nextCommit)).isInstanceOf(Committed.class);
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    CompletableFuture<Outcome> lastCommit =
+        producer.commitTransactionAsync(beginWithValue(producer, "last"));
+    runForMillis(50);
+    // The broker acknowledges the skipped write as a duplicate.
+    cluster.deliverHeldRequests();
+
+    assertThat(awaitResult(lastCommit)).isInstanceOf(Committed.class);
+    assertThat(abandonedCommit.join()).isInstanceOf(Aborted.class);
+    assertThat(cluster.getRequests(CommitTransaction.class))
+        .noneMatch(commit -> commit.transactionId().equals(abandoned.id));
+    assertThat(cluster.getCommittedValues(0)).containsExactly("next", "last");
+  }
+
+  @Test
+  void resendsToANewLeaderBeforeTheResponseTimeout() {
+    cluster.holdFilter = message -> message instanceof CommitTransaction;
+    CompletableFuture<Outcome> commit =
+        producer.commitTransactionAsync(beginWithValue(producer, "a"));
+    runForMillis(50);
+
+    cluster.holdFilter = message -> false;
+    cluster.term++;
+    runForMillis(150);
+
+    assertThat(commit.getNow(null)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void refusesWithoutAQuorumAndTakesNoSequence() {
+    cluster.hasQuorum = false;
+    runForMillis(2_500);
+
+    RefusedException refusal =
+        catchThrowableOfType(RefusedException.class, producer::beginTransaction);
+
+    assertThat(refusal.getReason()).isEqualTo(Unknown.Reason.NO_QUORUM);
+    assertThat(refusal.isRetriable()).isTrue();
+    cluster.hasQuorum = true;
+    runForMillis(250);
+    assertThat(producer.beginTransaction().id.sequence()).isZero();
+  }
+
+  @Test
+  void abortsAnExpiredBufferAndFreesItsSlotAndMemory() {
+    VerdictProducer<String, String> limited =
+        openProducer(
+            Map.of(
+                "max.in.flight.transactions",
+                1,
+                "buffer.memory",
+                100,
+                "transaction.timeout.ms",
+                300));
+    Transaction expired = beginWithValue(limited, "a");
+    assertThatThrownBy(limited::beginTransaction)
+        .hasMessageContaining("max.in.flight.transactions=1");
+
+    runForMillis(450);
+
+    assertThat(cluster.decisions.get(expired.id).abortReason()).isEqualTo(AbortReason.TIMED_OUT);
+    assertThat(cluster.getRequests(BrokerMessage.Write.class)).isEmpty();
+    assertThat(limited.commitTransactionAsync(expired).getNow(null)).isInstanceOf(Aborted.class);
+    assertThat(awaitResult(limited.commitTransactionAsync(beginWithValue(limited, "b"))))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void neverCommitsWithoutARecordThatItRejected() {
+    Transaction oversized = beginWithValue(producer, "a");
+    assertThatThrownBy(() -> producer.sendRecord(oversized, createRecord(0, "x".repeat(2 << 20))))
+        .isInstanceOf(IllegalArgumentException.class);
+    VerdictProducer<String, String> limited = openProducer(Map.of("buffer.memory", 100));
+    Transaction unbuffered = beginWithValue(limited, "a");
+    limited.sendRecord(unbuffered, createRecord(0, "b"));
+
+    assertThat(((Aborted) awaitResult(producer.commitTransactionAsync(oversized))).detail())
+        .contains("the limit is 1048576");
+    assertThat(((Aborted) awaitResult(limited.commitTransactionAsync(unbuffered))).detail())
+        .contains("buffer.memory=100");
+  }
+
+  @Test
+  void pingsBrokersOnlyWhileATransactionIsOpen() {
+    Transaction transaction = beginWithValue(producer, "a");
+    awaitResult(producer.flushTransactionAsync(transaction));
+    runForMillis(5_000);
+    awaitResult(producer.commitTransactionAsync(transaction));
+    int pingCount = cluster.getRequests(BrokerMessage.ProducerPing.class).size();
+    runForMillis(5_000);
+
+    assertThat(pingCount).isGreaterThanOrEqualTo(10);
+    assertThat(cluster.getRequests(BrokerMessage.ProducerPing.class)).hasSize(pingCount);
+  }
+
+  @Test
+  void waitsForANewTopicWithoutReorderingLaterTransactions() {
+    Transaction first = beginWithValue(producer, "first");
+    producer.sendRecord(first, new ProducerRecord<>("audit", "entry"));
+    producer.commitTransactionAsync(first);
+    CompletableFuture<Outcome> second =
+        producer.commitTransactionAsync(beginWithValue(producer, "second"));
+    runForMillis(200);
+
+    cluster.createTopic("audit");
+    awaitResult(second);
+
+    assertThat(cluster.getCommittedValues(0)).containsExactly("first", "second");
+  }
+
+  @Test
+  void delaysOtherTransactionsOnlyOnceForAMissingTopic() {
+    Transaction first = producer.beginTransaction();
+    producer.sendRecord(first, new ProducerRecord<>("missing", "a"));
+    assertThat(((Aborted) awaitResult(producer.commitTransactionAsync(first))).detail())
+        .isEqualTo("Topic 'missing' does not exist");
+
+    Transaction second = producer.beginTransaction();
+    producer.sendRecord(second, new ProducerRecord<>("missing", "b"));
+    producer.commitTransactionAsync(second);
+    CompletableFuture<Outcome> valid =
+        producer.commitTransactionAsync(beginWithValue(producer, "c"));
+    runForMillis(50);
+
+    assertThat(valid.getNow(null)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void failsPendingWritesOfADeletedTopic() {
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    CompletableFuture<Void> flush = producer.flushTransactionAsync(beginWithValue(producer, "a"));
+    runForMillis(50);
+
+    cluster.deleteTopic("orders");
+
+    assertThatThrownBy(() -> awaitResult(flush))
+        .hasCauseInstanceOf(TransactionAbortedException.class)
+        .hasMessageContaining("UNKNOWN_TOPIC");
+  }
+
+  @Test
+  void survivesCallbacksThatThrowAndCancelledFutures() {
+    producer
+        .commitTransactionAsync(beginWithValue(producer, "a"))
+        .thenRun(
+            () -> {
+              throw new AssertionError("Thrown by the application");
+            });
+    producer.commitRecordsAsync("key", createRecords("b")).cancel(true);
+
+    awaitResult(producer.commitTransactionAsync(beginWithValue(producer, "c")));
+
+    assertThat(cluster.getCommittedValues(0)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void closeFinishesCommitCallsAndAbortsTheRest() {
+    Transaction open = beginWithValue(producer, "open");
+    CompletableFuture<Outcome> commit =
+        producer.commitTransactionAsync(beginWithValue(producer, "a"));
+
+    awaitResult(producer.closeAsync());
+
+    assertThat(commit.getNow(null)).isInstanceOf(Committed.class);
+    assertThat(cluster.decisions.get(open.id).abortReason()).isEqualTo(AbortReason.CLIENT_CLOSED);
+    assertThat(producer.commitTransactionAsync(open).getNow(null)).isInstanceOf(Aborted.class);
+    assertThatThrownBy(producer::beginTransaction).hasMessage("The producer is closed");
+    waitUntil(() -> !cluster.getRequests(CoordinatorMessage.CloseProducer.class).isEmpty());
+  }
+
+  @Test
+  void namesTheCauseOfAFailedOpen() {
+    assertThatThrownBy(
+            () -> openProducer(Map.of("bootstrap.servers", "server:1", "max.block.ms", 500)))
+        .hasMessageContaining("No server of bootstrap.servers=[server:1] answered");
+    cluster.hasQuorum = false;
+    assertThatThrownBy(() -> openProducer(Map.of("max.block.ms", 500)))
+        .hasMessageContaining("no quorum");
+  }
+}
