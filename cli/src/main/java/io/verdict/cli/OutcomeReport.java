@@ -43,10 +43,7 @@ final class OutcomeReport {
     return outcome.match(
         committed -> {
           OutcomeReport report =
-              new OutcomeReport(Answer.COMMITTED)
-                  .addField("handle", committed.handle())
-                  .addField(
-                      "duplicate", committed.attemptCount() > 0 ? committed.duplicate() : null);
+              new OutcomeReport(Answer.COMMITTED).addField("handle", committed.handle());
           report.positions = committed.positions();
           return report;
         },

@@ -3,6 +3,8 @@ package io.verdict.cli;
 import static java.util.stream.Collectors.joining;
 
 import io.verdict.cli.OutcomeReport.Answer;
+import io.verdict.client.Committed;
+import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.RefusedException;
 import io.verdict.client.Transaction;
@@ -89,11 +91,15 @@ final class TransactionCommand {
           .printReport(output);
     }
     try (producer) {
-      OutcomeReport report =
-          key == null
-              ? commitWithoutKey(producer, records)
-              : OutcomeReport.describeOutcome(producer.commitRecords(key, records));
-      return report.addField("key", key).printReport(output);
+      if (key == null) {
+        return commitWithoutKey(producer, records).printReport(output);
+      }
+      Outcome outcome = producer.commitRecords(key, records);
+      return OutcomeReport.describeOutcome(outcome)
+          .addField("key", key)
+          .addField(
+              "duplicate", outcome instanceof Committed committed ? committed.duplicate() : null)
+          .printReport(output);
     }
   }
 

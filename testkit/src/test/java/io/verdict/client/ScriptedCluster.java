@@ -110,7 +110,9 @@ final class ScriptedCluster implements ConnectionHandler {
         new MetadataDelta.SetTopic(
             new TopicMetadata(new UUID(0, name.hashCode()), name, groupIds, Map.of())));
     metadata.add(new MetadataDelta.SetReplicas(groupIds, nodeIds, nodeIds, List.of()));
-    metadata.add(new MetadataDelta.SetLeader(groupIds, new int[PARTITION_COUNT], NODE_ID, 1));
+    metadata.add(
+        new MetadataDelta.SetLeader(
+            groupIds, IntStream.of(groupIds).map(groupId -> 1).toArray(), NODE_ID, 1));
   }
 
   void deleteTopic(String name) {
@@ -184,7 +186,7 @@ final class ScriptedCluster implements ConnectionHandler {
   private void sendUpdates() {
     List<ControllerMessage.Leadership> leaderships =
         IntStream.rangeClosed(0, hasQuorum ? SHARD_COUNT : -1)
-            .mapToObj(groupId -> new ControllerMessage.Leadership(groupId, term))
+            .mapToObj(groupId -> new ControllerMessage.Leadership(groupId, term, 0))
             .toList();
     byte[] snapshot = MetadataDelta.CODEC.encode(new MetadataDelta(metadata));
     for (Connection subscriber : subscribers) {

@@ -1,0 +1,131 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.client.Aborted;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClientCommandsIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.startCluster(1, 3);
+    runJson(ExitCode.SUCCESS, "topic create orders --partitions 3");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void managesTopics() throws IOException {
+    runJson(ExitCode.SUCCESS, "topic create stock --partitions 2 --config retention.ms=60000");
+    assertThat(runError(ExitCode.ERROR, "topic create stock --partitions 2"))
+        .contains("already exists");
+
+    JsonNode topic = runJson(ExitCode.SUCCESS, "topic alter stock --partitions 5");
+    assertThat(topic.get("partitions")).hasSize(5);
+    assertThat(topic.get("configs").get("retention.ms").asText()).isEqualTo("60000");
+    topic = runJson(ExitCode.SUCCESS, "topic alter stock --config retention.ms=5");
+    assertThat(topic.get("configs").get("retention.ms").asText()).isEqualTo("5");
+
+    runJson(ExitCode.SUCCESS, "topic delete stock");
+    assertThat(runJson(ExitCode.SUCCESS, "topic list").toString())
+        .contains("orders")
+        .doesNotContain("stock");
+    assertThat(runError(ExitCode.ERROR, "topic describe stock")).contains("does not exist");
+  }
+
+  @Test
+  void commitsAKeyOnce() throws IOException {
+    runJson(ExitCode.UNKNOWN, "txn lookup --key once");
+
+    JsonNode first = runJson(ExitCode.SUCCESS, "txn commit --key once --record orders:k:v");
+    JsonNode second = runJson(ExitCode.SUCCESS, "txn commit --key once --record orders:k:v");
+
+    assertThat(first.get("records")).hasSize(1);
+    assertThat(second.get("duplicate").asBoolean()).isTrue();
+    assertThat(second.get("handle")).isEqualTo(first.get("handle"));
+    assertThat(runJson(ExitCode.SUCCESS, "txn resolve --key once").get("handle"))
+        .isEqualTo(first.get("handle"));
+    JsonNode status = runJson(ExitCode.SUCCESS, "txn status " + first.get("handle").asText());
+    assertThat(status.get("log_index").asLong()).isPositive();
+  }
+
+  @Test
+  void reportsAFailedKeyAsUnknownUntilItIsResolved() throws IOException {
+    JsonNode unknown = runJson(ExitCode.UNKNOWN, "txn commit --key failed --record missing:k:v");
+    assertThat(unknown.get("detail").asText()).contains("'missing' does not exist");
+
+    runJson(ExitCode.ABORTED, "txn resolve " + unknown.get("handle").asText());
+
+    JsonNode late = runJson(ExitCode.ABORTED, "txn commit --key failed --record orders:k:v");
+    assertThat(late.get("reason").asText()).isEqualTo("KEY_CLOSED");
+  }
+
+  @Test
+  void listsAndResolvesAnOpenTransaction() throws IOException {
+    try (VerdictProducer<String, String> producer =
+        VerdictProducer.open(
+            cluster.createClientProperties(), new StringSerializer(), new StringSerializer())) {
+      Transaction transaction = producer.beginTransaction();
+      producer.sendRecord(transaction, new ProducerRecord<>("orders", 1, "k", "v"));
+      producer.flushTransaction(transaction);
+      String handle = transaction.getHandle().toString();
+
+      assertThat(runCommand("txn list").output()).contains(handle, "orders partition 1");
+      assertThat(runJson(ExitCode.UNKNOWN, "txn status " + handle).get("outcome").asText())
+          .isEqualTo("OPEN");
+      runJson(ExitCode.ABORTED, "txn resolve " + handle);
+
+      assertThat(producer.commitTransaction(transaction)).isInstanceOf(Aborted.class);
+      await().until(() -> !runCommand("txn list").output().contains(handle));
+    }
+  }
+
+  @Test
+  void rejectsInvalidInput(@TempDir Path directory) throws IOException {
+    String handle =
+        runJson(ExitCode.SUCCESS, "txn commit --record orders::v").get("handle").asText();
+    Path configFile = Files.writeString(directory.resolve("client.properties"), "linger.ms=5\r\n");
+
+    assertThat(runError(ExitCode.USAGE, "txn resolve " + handle.substring(0, handle.length() - 4)))
+        .contains("checksum");
+    assertThat(runError(ExitCode.USAGE, "txn commit --record orders")).contains("TOPIC:KEY:VALUE");
+    assertThat(runError(ExitCode.USAGE, "txn lookup --key " + "k".repeat(256))).contains("255");
+    assertThat(runError(ExitCode.USAGE, "topic list --command-config " + configFile))
+        .contains("linger.ms");
+  }
+
+  private static JsonNode runJson(int expectedExitCode, String command) throws IOException {
+    CommandResult result = runCommand(command + " --json");
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
+    return new ObjectMapper().readTree(result.output());
+  }
+
+  private static String runError(int expectedExitCode, String command) {
+    CommandResult result = runCommand(command);
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
+    return result.error();
+  }
+
+  private static CommandResult runCommand(String command) {
+    return cluster.runClientCommand(command.split(" "));
+  }
+}
