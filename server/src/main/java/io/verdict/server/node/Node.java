@@ -20,6 +20,7 @@ import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.StartupCheck;
 import io.verdict.server.identity.Witness;
 import io.verdict.server.identity.WitnessStore;
+import io.verdict.server.kafka.KafkaNode;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.RaftHost;
@@ -50,6 +51,7 @@ public final class Node {
   private final Worker identityWorker;
   private final LeadershipRegistry leaderships = new LeadershipRegistry();
   private final BrokerNode brokerNode;
+  private final KafkaNode kafkaNode;
   private final AtomicReferenceArray<@Nullable NodeLoop> nodeLoops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
   private final CompletableFuture<List<NodeLoop>> servingLoops = new CompletableFuture<>();
@@ -71,6 +73,7 @@ public final class Node {
     witnesses = new WitnessStore(environment.disk());
     identityWorker = environment.workers().createWorker("identity");
     brokerNode = new BrokerNode(loops.size(), components.broker());
+    kafkaNode = new KafkaNode(loops.size(), Runtime.getRuntime().maxMemory() / 8);
     nodeLoops = new AtomicReferenceArray<>(loops.size());
   }
 
@@ -90,6 +93,10 @@ public final class Node {
 
   public BrokerNode getBrokerNode() {
     return brokerNode;
+  }
+
+  public KafkaNode getKafkaNode() {
+    return kafkaNode;
   }
 
   public NodeStorage getStorage() {
@@ -199,6 +206,7 @@ public final class Node {
                 components.controller());
       }
     }
+    kafkaNode.startLoop(context, broker);
     return new NodeLoop(context, raft, controller, coordinator, broker, registration);
   }
 }

@@ -7,6 +7,7 @@ import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.coordinator.RocksDbStoreFactory;
 import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.kafka.NettyKafkaTransport;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.runtime.ThreadWorkerFactory;
@@ -47,6 +48,7 @@ public final class ServerProcess {
             new SecureRandom(),
             ServerProcess::getCpuNanos);
     node = Node.startNode(config, ComponentConfigs.DEFAULT, environment);
+    network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
   }
 
   /** Moves this node's leaderships to other nodes, so that its exit delays no client. */

@@ -1,0 +1,56 @@
+package io.verdict.server.kafka;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+
+/** Applies a Fetch request to its connection's session. */
+final class FetchHandler implements ApiHandler<FetchRequestData> {
+  private final KafkaLoop loop;
+
+  FetchHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, FetchRequestData data) {
+    FetchSession session = request.getConnection().getFetchSession();
+    int epoch = data.sessionEpoch();
+    boolean isFull = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
+    Errors error = isFull ? Errors.NONE : session.advanceEpoch(data.sessionId(), epoch);
+    if (error != Errors.NONE) {
+      request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
+      return;
+    }
+    Set<PartitionKey> keys = new HashSet<>();
+    for (FetchTopic topic : data.topics()) {
+      for (FetchPartition partition : topic.partitions()) {
+        PartitionKey key = new PartitionKey(topic.topic(), topic.topicId(), partition.partition());
+        session.updatePartition(key, partition);
+        if (isFull) {
+          keys.add(key);
+        }
+      }
+    }
+    if (isFull) {
+      session.resetSession(
+          epoch == FetchMetadata.INITIAL_EPOCH
+              ? loop.getEventLoop().getRandom().nextInt(1, Integer.MAX_VALUE)
+              : FetchMetadata.INVALID_SESSION_ID,
+          keys);
+    } else {
+      for (ForgottenTopic topic : data.forgottenTopicsData()) {
+        for (int index : topic.partitions()) {
+          session.removePartition(new PartitionKey(topic.topic(), topic.topicId(), index));
+        }
+      }
+    }
+    session.startFetch(request, data, isFull);
+  }
+}

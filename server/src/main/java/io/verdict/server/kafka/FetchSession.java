@@ -1,0 +1,333 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.kafka.PartitionWatch.Update;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one connection fetches. Their loops push new records here, so a fetch asks no
+ * other loop and visits only the partitions that changed. A watch is restarted only if the client
+ * does not continue where the last response ended. Clients that send no session id use the same
+ * state, and get every partition in each response.
+ */
+final class FetchSession {
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+  private static final int MAX_RESPONSE_BYTES = 8 << 20;
+  private static final int MAX_WAIT_MILLIS = 300_000;
+
+  /** An error is reported at once, and then at this interval while it lasts. */
+  private static final int ERROR_WAIT_MILLIS = 100;
+
+  /** A session without a fetch for this long gives up its watches and buffered records. */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final KafkaLoop loop;
+  private final EventLoop.Timer idleTimer;
+
+  /** One per loop, so that a lagging consumer's partitions on one loop cannot starve the others. */
+  private final List<MemoryBudget> budgets = new ArrayList<>();
+
+  private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
+
+  /** The partitions that the next response should contain, in the order they became ready. */
+  private final Set<SessionPartition> readyPartitions = new LinkedHashSet<>();
+
+  /** The partitions whose watch the next fetch may have to restart. */
+  private final Set<SessionPartition> unverifiedPartitions = new LinkedHashSet<>();
+
+  private final Set<SessionPartition> suspendedPartitions = new LinkedHashSet<>();
+
+  private int sessionId = FetchMetadata.INVALID_SESSION_ID;
+  private int nextEpoch;
+  private long bufferedBytes;
+  private int startingCount;
+  private boolean hasNewError;
+  private boolean hasRecentFetch;
+  private boolean isCompletionScheduled;
+  private @Nullable PendingFetch fetch;
+
+  private static final class PendingFetch {
+    final KafkaRequest request;
+    final int minBytes;
+    final int maxBytes;
+    final boolean isFull;
+    boolean isExpired;
+    EventLoop.@Nullable Timer timer;
+
+    PendingFetch(KafkaRequest request, FetchRequestData data, boolean isFull) {
+      this.request = request;
+      this.maxBytes = Math.max(1, Math.min(data.maxBytes(), MAX_RESPONSE_BYTES));
+      this.minBytes = Math.min(data.minBytes(), maxBytes);
+      this.isFull = isFull;
+      this.isExpired = data.maxWaitMs() <= 0;
+    }
+  }
+
+  FetchSession(KafkaLoop loop) {
+    this.loop = loop;
+    int loopCount = loop.getContext().loopCount();
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      budgets.add(new MemoryBudget(MAX_BUFFERED_BYTES / loopCount, loop.node.responseBudget));
+    }
+    idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_NANOS, this::stopIfIdle);
+  }
+
+  /** Checks the session id and epoch of an incremental fetch. */
+  Errors advanceEpoch(int requestedId, int epoch) {
+    if (sessionId == FetchMetadata.INVALID_SESSION_ID || requestedId != sessionId) {
+      return Errors.FETCH_SESSION_ID_NOT_FOUND;
+    }
+    if (epoch != nextEpoch) {
+      return Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+    nextEpoch = FetchMetadata.nextEpoch(epoch);
+    return Errors.NONE;
+  }
+
+  /** Starts over for a full fetch, which names all its partitions in {@code keys}. */
+  void resetSession(int newSessionId, Set<PartitionKey> keys) {
+    sessionId = newSessionId;
+    nextEpoch = FetchMetadata.nextEpoch(FetchMetadata.INITIAL_EPOCH);
+    if (keys.size() < partitions.size()) {
+      partitions.keySet().stream()
+          .filter(key -> !keys.contains(key))
+          .toList()
+          .forEach(this::removePartition);
+    }
+  }
+
+  void updatePartition(PartitionKey key, FetchPartition parameters) {
+    SessionPartition partition = partitions.computeIfAbsent(key, SessionPartition::new);
+    int maxBytes = Math.max(1, Math.min(parameters.partitionMaxBytes(), MAX_RESPONSE_BYTES));
+    if (maxBytes != partition.maxBytes
+        || parameters.currentLeaderEpoch() != partition.expectedLeaderEpoch) {
+      stopWatch(partition);
+    }
+    partition.fetchOffset = parameters.fetchOffset();
+    partition.expectedLeaderEpoch = parameters.currentLeaderEpoch();
+    partition.maxBytes = maxBytes;
+    unverifiedPartitions.add(partition);
+    PendingResponse.checkPartCount(partitions.size());
+  }
+
+  void removePartition(PartitionKey key) {
+    SessionPartition partition = partitions.remove(key);
+    if (partition != null) {
+      stopWatch(partition);
+      unverifiedPartitions.remove(partition);
+    }
+  }
+
+  void startFetch(KafkaRequest request, FetchRequestData data, boolean isFull) {
+    PendingFetch started = new PendingFetch(request, data, isFull);
+    fetch = started;
+    int waitMillis = Math.min(data.maxWaitMs(), MAX_WAIT_MILLIS);
+    for (SessionPartition partition : unverifiedPartitions) {
+      verifyWatch(partition);
+      if (partition.error != Errors.NONE) {
+        readyPartitions.add(partition);
+        waitMillis = Math.min(waitMillis, ERROR_WAIT_MILLIS);
+      }
+    }
+    unverifiedPartitions.clear();
+    resumeWatches();
+    completeFetchIfReady();
+    if (fetch == started && !started.isExpired) {
+      started.timer =
+          loop.getEventLoop()
+              .schedule(
+                  TimeUnit.MILLISECONDS.toNanos(waitMillis),
+                  () -> {
+                    started.isExpired = true;
+                    completeFetchIfReady();
+                  });
+    }
+  }
+
+  void close() {
+    idleTimer.cancel();
+    partitions.values().forEach(this::stopWatch);
+    PendingFetch abandoned = takeFetch();
+    if (abandoned != null) {
+      abandoned.request.completeRequest();
+    }
+  }
+
+  private void verifyWatch(SessionPartition partition) {
+    int groupId = partition.key.findGroupId(loop.getMetadata());
+    if (partition.watch != null
+        && groupId == partition.groupId
+        && partition.fetchOffset == partition.bufferOffset) {
+      return;
+    }
+    stopWatch(partition);
+    partition.groupId = groupId;
+    partition.bufferOffset = partition.fetchOffset;
+    if (groupId == PartitionKey.NO_GROUP) {
+      hasNewError |= partition.error == Errors.NONE;
+      partition.recordState(Update.createError(partition.key.getUnknownError(loop.getMetadata())));
+      return;
+    }
+    int loopIndex = loop.getLoopIndex(groupId);
+    PartitionWatch watch =
+        new PartitionWatch(
+            groupId,
+            partition.fetchOffset,
+            partition.expectedLeaderEpoch,
+            loop.getContext().loopIndex(),
+            new MemoryBudget(partition.maxBytes, budgets.get(loopIndex)),
+            (source, update) -> receiveUpdate(partition, source, update));
+    partition.watch = watch;
+    partition.error = Errors.NONE;
+    partition.isStarting = true;
+    startingCount++;
+    loop.postTask(loopIndex, owner -> owner.watcher.startWatch(watch));
+  }
+
+  private void stopWatch(SessionPartition partition) {
+    readyPartitions.remove(partition);
+    PartitionWatch watch = partition.watch;
+    if (watch == null) {
+      return;
+    }
+    partition.watch = null;
+    clearStarting(partition);
+    suspendedPartitions.remove(partition);
+    for (Update update : partition.bufferedUpdates) {
+      watch.budget.releaseBytes(update.sizeBytes());
+      bufferedBytes -= update.sizeBytes();
+    }
+    partition.bufferedUpdates.clear();
+    loop.postTask(loop.getLoopIndex(watch.groupId), owner -> owner.watcher.cancelWatch(watch));
+  }
+
+  private void clearStarting(SessionPartition partition) {
+    if (partition.isStarting) {
+      partition.isStarting = false;
+      startingCount--;
+    }
+  }
+
+  private void resumeWatches() {
+    for (SessionPartition partition : suspendedPartitions) {
+      PartitionWatch watch = Objects.requireNonNull(partition.watch);
+      loop.postTask(loop.getLoopIndex(watch.groupId), owner -> owner.watcher.resumeWatch(watch));
+    }
+    suspendedPartitions.clear();
+  }
+
+  private void receiveUpdate(SessionPartition partition, PartitionWatch source, Update update) {
+    if (source != partition.watch) {
+      source.budget.releaseBytes(update.sizeBytes());
+      return;
+    }
+    clearStarting(partition);
+    partition.recordState(update);
+    readyPartitions.add(partition);
+    hasNewError |= update.error() != Errors.NONE;
+    if (update.sizeBytes() > 0) {
+      partition.bufferedUpdates.add(update);
+      bufferedBytes += update.sizeBytes();
+    }
+    if (update.isSuspended()) {
+      suspendedPartitions.add(partition);
+    }
+    if (fetch != null && !isCompletionScheduled) {
+      isCompletionScheduled = true;
+      loop.getEventLoop()
+          .runBeforeFlush(
+              () -> {
+                isCompletionScheduled = false;
+                completeFetchIfReady();
+              });
+    }
+  }
+
+  private void completeFetchIfReady() {
+    PendingFetch pending = fetch;
+    if (pending == null || startingCount > 0) {
+      return;
+    }
+    boolean isBufferFull = bufferedBytes > 0 && !suspendedPartitions.isEmpty();
+    if (pending.isExpired || hasNewError || isBufferFull || bufferedBytes >= pending.minBytes) {
+      takeFetch();
+      pending.request.sendResponse(createResponse(pending));
+    }
+  }
+
+  private @Nullable PendingFetch takeFetch() {
+    PendingFetch pending = fetch;
+    fetch = null;
+    hasRecentFetch = true;
+    if (pending != null && pending.timer != null) {
+      pending.timer.cancel();
+    }
+    return pending;
+  }
+
+  private FetchResponseData createResponse(PendingFetch pending) {
+    FetchResponseBuilder response =
+        new FetchResponseBuilder(loop.getMetadata(), pending.request.getVersion(), sessionId);
+    if (pending.isFull) {
+      readyPartitions.addAll(partitions.values());
+    }
+    List<SessionPartition> candidates = new ArrayList<>(readyPartitions);
+    List<SessionPartition> partlySent = new ArrayList<>();
+    readyPartitions.clear();
+    hasNewError = false;
+    int sizeBytes = 0;
+    for (SessionPartition partition : candidates) {
+      // Buffered records are committed, so they are sent before a later error.
+      Errors error = partition.bufferedUpdates.isEmpty() ? partition.error : Errors.NONE;
+      MemoryRecords records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
+      boolean hasRecords = records.sizeInBytes() > 0;
+      boolean isDelayed = !hasRecords && !partition.bufferedUpdates.isEmpty();
+      sizeBytes += records.sizeInBytes();
+      hasNewError |= error != partition.error;
+      if (!isDelayed || pending.isFull) {
+        response.addPartition(partition, records, error);
+      }
+      if (hasRecords || partition.error != Errors.NONE) {
+        unverifiedPartitions.add(partition);
+      }
+      // A partition that was served goes behind those that were not, in both queues.
+      if (isDelayed) {
+        readyPartitions.add(partition);
+      } else if (!partition.bufferedUpdates.isEmpty()) {
+        partlySent.add(partition);
+      }
+      if (hasRecords && suspendedPartitions.remove(partition)) {
+        suspendedPartitions.add(partition);
+      }
+    }
+    readyPartitions.addAll(partlySent);
+    bufferedBytes -= sizeBytes;
+    if (sizeBytes > 0) {
+      // The next records are read while the client processes these.
+      resumeWatches();
+    }
+    return response.getResponse();
+  }
+
+  private void stopIfIdle() {
+    if (fetch == null && !hasRecentFetch) {
+      partitions.values().forEach(this::stopWatch);
+      unverifiedPartitions.addAll(partitions.values());
+    }
+    hasRecentFetch = false;
+  }
+}

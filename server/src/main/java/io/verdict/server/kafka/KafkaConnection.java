@@ -1,0 +1,206 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decodes one client's requests and returns the responses in request order. Consecutive Produce
+ * requests run concurrently; any other request runs alone. It is confined to its event loop.
+ */
+public final class KafkaConnection {
+  /** The largest Produce request, which has room for two batches of the largest size. */
+  public static final int MAX_REQUEST_BYTES = 17 << 20;
+
+  /** Lower, because decoding other requests takes many times their size. */
+  private static final int MAX_CONTROL_REQUEST_BYTES = 4 << 20;
+
+  private static final int MAX_PIPELINED_REQUESTS = 32;
+  private static final int MAX_PIPELINED_BYTES = 8 << 20;
+
+  /** Kafka's default, which clients undercut with their own idle timeout. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+
+  private final KafkaLoop loop;
+  private final KafkaTransport transport;
+  private final MemoryBudget requestBudget;
+  private final EventLoop.Timer idleTimer;
+  private final ArrayDeque<ByteBuffer> queuedFrames = new ArrayDeque<>();
+  private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
+  private @Nullable FetchSession fetchSession;
+  private String principal = Peer.ANONYMOUS;
+  private boolean hasRecentActivity;
+  private boolean isProcessing;
+  private boolean isClosed;
+
+  KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
+    this.loop = loop;
+    this.transport = transport;
+    this.requestBudget = new MemoryBudget(MAX_PIPELINED_BYTES, loop.node.requestBudget);
+    this.idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
+  }
+
+  /** Returns the authenticated name of the client, or {@link Peer#ANONYMOUS}. */
+  public String getPrincipal() {
+    return principal;
+  }
+
+  public void setPrincipal(String principal) {
+    this.principal = principal;
+  }
+
+  public String getClientHost() {
+    return transport.getClientHost();
+  }
+
+  /** Takes ownership of a request, given without its length prefix. */
+  public void receiveRequest(ByteBuffer frame) {
+    if (!isClosed) {
+      requestBudget.reserveBytes(frame.remaining());
+      queuedFrames.add(frame);
+      processRequests();
+    }
+  }
+
+  /** Sends and starts what is ready. The transport calls it when it becomes writable. */
+  public void processRequests() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    sendResponses();
+    while (canStartRequest()) {
+      startRequest(queuedFrames.removeFirst());
+      sendResponses();
+    }
+    isProcessing = false;
+    int requestCount = queuedFrames.size() + activeRequests.size();
+    if (!isClosed) {
+      transport.setReadEnabled(
+          requestCount == 0
+              || (requestCount < MAX_PIPELINED_REQUESTS && requestBudget.getAvailableBytes() > 0));
+    }
+  }
+
+  /** Closes the connection; repeated calls have no effect. Active requests run to completion. */
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    idleTimer.cancel();
+    queuedFrames.forEach(frame -> requestBudget.releaseBytes(frame.remaining()));
+    queuedFrames.clear();
+    if (fetchSession != null) {
+      fetchSession.close();
+    }
+    transport.close();
+  }
+
+  /** A connection has one session, so sessions need no limit or eviction of their own. */
+  FetchSession getFetchSession() {
+    if (fetchSession == null) {
+      fetchSession = new FetchSession(loop);
+    }
+    return fetchSession;
+  }
+
+  void closeAfterError(String description, RuntimeException cause) {
+    LOG.info(
+        "Closing the Kafka connection from {}: {}: {}",
+        getClientHost(),
+        description,
+        cause.toString().replaceAll("\\p{Cntrl}", "?"));
+    LOG.debug("Cause", cause);
+    close();
+  }
+
+  private boolean canStartRequest() {
+    if (queuedFrames.isEmpty() || !transport.isWritable()) {
+      return false;
+    }
+    if (activeRequests.isEmpty()) {
+      return true;
+    }
+    ByteBuffer frame = queuedFrames.getFirst();
+    return activeRequests.size() < MAX_PIPELINED_REQUESTS
+        && activeRequests.getLast().getHeader().apiKey() == ApiKeys.PRODUCE
+        && isProduceRequest(frame);
+  }
+
+  private static boolean isProduceRequest(ByteBuffer frame) {
+    return frame.remaining() >= Short.BYTES
+        && frame.getShort(frame.position()) == ApiKeys.PRODUCE.id;
+  }
+
+  private void startRequest(ByteBuffer frame) {
+    int sizeBytes = frame.remaining();
+    KafkaRequest request = null;
+    try {
+      int maxBytes = isProduceRequest(frame) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
+      if (sizeBytes > maxBytes) {
+        throw new InvalidRequestException(
+            "Request of %d bytes exceeds the limit of %d".formatted(sizeBytes, maxBytes));
+      }
+      request = new KafkaRequest(this, RequestHeader.parse(frame), sizeBytes);
+      activeRequests.add(request);
+      dispatchRequest(request, frame);
+    } catch (InvariantViolation e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // The generated parsers report malformed input with many unchecked exception types.
+      if (request == null || activeRequests.removeLastOccurrence(request)) {
+        requestBudget.releaseBytes(sizeBytes);
+      }
+      closeAfterError("Invalid request", e);
+    }
+  }
+
+  /** Every request passes through here, so authentication and authorization belong here. */
+  private void dispatchRequest(KafkaRequest request, ByteBuffer body) {
+    ApiKeys apiKey = request.getHeader().apiKey();
+    KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
+    if (api != null) {
+      ApiMessage data = apiKey.messageType.newRequest();
+      data.read(new ByteBufferAccessor(body), request.getVersion());
+      api.handler().handleRequest(request, data);
+    } else if (apiKey == ApiKeys.API_VERSIONS) {
+      new ApiVersionsHandler(loop).refuseVersion(request);
+    } else {
+      throw new InvalidRequestException(
+          "%s version %d is not supported".formatted(apiKey, request.getVersion()));
+    }
+  }
+
+  private void sendResponses() {
+    while (!activeRequests.isEmpty() && activeRequests.getFirst().isComplete()) {
+      KafkaRequest request = activeRequests.removeFirst();
+      requestBudget.releaseBytes(request.sizeBytes);
+      hasRecentActivity = true;
+      ByteBuffer response = request.getResponse();
+      if (response != null && !isClosed) {
+        transport.sendResponse(response);
+      }
+    }
+  }
+
+  private void closeIfIdle() {
+    if (!hasRecentActivity && activeRequests.isEmpty()) {
+      close();
+    }
+    hasRecentActivity = false;
+  }
+}

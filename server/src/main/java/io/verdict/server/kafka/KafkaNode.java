@@ -1,0 +1,56 @@
+package io.verdict.server.kafka;
+
+import io.verdict.server.broker.Broker;
+import io.verdict.server.runtime.LoopContext;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/** The Kafka protocol state that all of a node's event loops share. It is thread-safe. */
+public final class KafkaNode {
+  /** Holds partial frames, and requests until they are answered. */
+  final MemoryBudget requestBudget;
+
+  /** Holds records that were read for a fetch, and responses until they are sent. */
+  final MemoryBudget responseBudget;
+
+  private final AtomicReferenceArray<@Nullable KafkaLoop> loops;
+  private final AtomicInteger startedLoopCount = new AtomicInteger();
+
+  /** Takes the limit on buffered requests, and separately on buffered responses. */
+  public KafkaNode(int loopCount, long bufferBytes) {
+    loops = new AtomicReferenceArray<>(loopCount);
+    requestBudget = new MemoryBudget(bufferBytes, null);
+    responseBudget = new MemoryBudget(bufferBytes, null);
+  }
+
+  /**
+   * Creates the handlers of one event loop; called on that loop. A node without the broker role
+   * answers every API too, because clients send more than Metadata to a bootstrap server.
+   */
+  public KafkaLoop startLoop(LoopContext context, @Nullable Broker broker) {
+    KafkaLoop loop = new KafkaLoop(this, context, broker);
+    loop.registerHandler(ApiKeys.API_VERSIONS, 0, 4, new ApiVersionsHandler(loop));
+    loop.registerHandler(ApiKeys.METADATA, 0, 13, new MetadataHandler(loop));
+    loop.registerHandler(ApiKeys.FETCH, 4, 18, new FetchHandler(loop));
+    loop.registerHandler(ApiKeys.LIST_OFFSETS, 1, 6, new ListOffsetsHandler(loop));
+    loop.registerHandler(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(loop));
+    loops.set(context.loopIndex(), loop);
+    startedLoopCount.incrementAndGet();
+    return loop;
+  }
+
+  /** Accepts a connection on the calling loop. Returns null until every loop has started. */
+  public @Nullable KafkaConnection openConnection(int loopIndex, KafkaTransport transport) {
+    return startedLoopCount.get() == loops.length()
+        ? new KafkaConnection(getLoop(loopIndex), transport)
+        : null;
+  }
+
+  KafkaLoop getLoop(int loopIndex) {
+    return Objects.requireNonNull(loops.get(loopIndex));
+  }
+}

@@ -1,0 +1,143 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.server.broker.Partition;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Describes the live brokers and the requested topics. It never creates a topic. */
+final class MetadataHandler implements ApiHandler<MetadataRequestData> {
+  private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
+
+  private final KafkaLoop loop;
+
+  MetadataHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, MetadataRequestData data) {
+    ClusterMetadata metadata = loop.getMetadata();
+    MetadataResponseData response =
+        new MetadataResponseData()
+            .setClusterId(getClusterId(loop))
+            .setControllerId(selectAdminBroker(loop));
+    for (BrokerMetadata broker : metadata.getBrokers()) {
+      if (broker.alive()) {
+        response
+            .brokers()
+            .add(
+                new MetadataResponseBroker()
+                    .setNodeId(broker.nodeId())
+                    .setHost(broker.address().host())
+                    .setPort(broker.address().port())
+                    .setRack(broker.rack()));
+      }
+    }
+    if (data.topics() == null || (request.getVersion() == 0 && data.topics().isEmpty())) {
+      metadata.getTopics().forEach(topic -> response.topics().add(describeTopic(metadata, topic)));
+    } else {
+      PendingResponse.checkPartCount(data.topics().size());
+      // A topic is described once, so that repeating its name cannot multiply the response.
+      Set<UUID> describedTopicIds = new HashSet<>();
+      for (MetadataRequestTopic requested : data.topics()) {
+        TopicMetadata topic =
+            hasTopicName(requested)
+                ? metadata.getTopic(requested.name())
+                : metadata.getTopic(KafkaTypes.toJavaUuid(requested.topicId()));
+        if (topic == null) {
+          response.topics().add(describeUnknownTopic(requested, request.getVersion()));
+        } else if (describedTopicIds.add(topic.topicId())) {
+          response.topics().add(describeTopic(metadata, topic));
+        }
+      }
+    }
+    request.sendResponse(response);
+  }
+
+  static String getClusterId(KafkaLoop loop) {
+    ClusterDescription description = loop.getContext().cluster().getDescription();
+    return KafkaTypes.toKafkaUuid(Objects.requireNonNull(description).clusterId()).toString();
+  }
+
+  /**
+   * Returns the live broker that clients are told is the controller, or -1. Any broker forwards
+   * administration, and this one is preferred because the client can reach it.
+   */
+  static int selectAdminBroker(KafkaLoop loop) {
+    BrokerMetadata self = loop.getMetadata().getBroker(loop.getContext().identity().nodeId());
+    return self != null && self.alive()
+        ? self.nodeId()
+        : loop.getMetadata().getBrokers().stream()
+            .filter(BrokerMetadata::alive)
+            .mapToInt(BrokerMetadata::nodeId)
+            .min()
+            .orElse(-1);
+  }
+
+  private static boolean hasTopicName(MetadataRequestTopic topic) {
+    return topic.name() != null && topic.topicId().equals(Uuid.ZERO_UUID);
+  }
+
+  private static MetadataResponseTopic describeUnknownTopic(
+      MetadataRequestTopic topic, short version) {
+    return hasTopicName(topic)
+        ? new MetadataResponseTopic()
+            .setName(topic.name())
+            .setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
+        : new MetadataResponseTopic()
+            .setName(version >= FIRST_VERSION_WITH_TOPIC_ID_LOOKUP ? null : "")
+            .setTopicId(topic.topicId())
+            .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+  }
+
+  private static MetadataResponseTopic describeTopic(
+      ClusterMetadata metadata, TopicMetadata topic) {
+    MetadataResponseTopic result =
+        new MetadataResponseTopic()
+            .setName(topic.name())
+            .setTopicId(KafkaTypes.toKafkaUuid(topic.topicId()))
+            .setIsInternal(topic.name().equals(Partition.CONSUMER_OFFSETS_TOPIC));
+    for (int groupId : topic.groupIds()) {
+      PartitionMetadata partition = Objects.requireNonNull(metadata.getPartition(groupId));
+      result.partitions().add(describePartition(metadata, partition));
+    }
+    return result;
+  }
+
+  /** A majority commits, so there is no in-sync set; the live replicas are reported instead. */
+  private static MetadataResponsePartition describePartition(
+      ClusterMetadata metadata, PartitionMetadata partition) {
+    boolean hasLeader = isAlive(metadata, partition.leaderId());
+    MetadataResponsePartition result =
+        new MetadataResponsePartition()
+            .setPartitionIndex(partition.partitionIndex())
+            .setErrorCode((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
+            .setLeaderId(hasLeader ? partition.leaderId() : -1)
+            .setLeaderEpoch(partition.leaderEpoch());
+    for (int nodeId : partition.replicaNodeIds()) {
+      result.replicaNodes().add(nodeId);
+      (isAlive(metadata, nodeId) ? result.isrNodes() : result.offlineReplicas()).add(nodeId);
+    }
+    return result;
+  }
+
+  private static boolean isAlive(ClusterMetadata metadata, int nodeId) {
+    BrokerMetadata broker = metadata.getBroker(nodeId);
+    return broker != null && broker.alive();
+  }
+}

@@ -1,0 +1,157 @@
+package io.verdict.server.kafka;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.verdict.protocol.netty.KafkaChannelHandler;
+import io.verdict.protocol.netty.NettyLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries a {@link KafkaConnection} over a Netty channel. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel.
+public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
+    implements KafkaTransport {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyKafkaTransport.class);
+
+  /** A partial frame up to this size is buffered even when the node's budget is exhausted. */
+  private static final int GUARANTEED_FRAME_BYTES = 64 << 10;
+
+  private final KafkaNode node;
+  private final Channel channel;
+  private final NettyLoop loop;
+  private final @Nullable KafkaConnection connection;
+
+  private NettyKafkaTransport(KafkaNode node, Channel channel, int loopIndex, NettyLoop loop) {
+    this.node = node;
+    this.channel = channel;
+    this.loop = loop;
+    this.connection = node.openConnection(loopIndex, this);
+  }
+
+  public static KafkaChannelHandler createChannelHandler(KafkaNode node) {
+    return (channel, loopIndex, loop) -> {
+      NettyKafkaTransport transport = new NettyKafkaTransport(node, channel, loopIndex, loop);
+      channel.pipeline().addLast(new FrameDecoder(node.requestBudget), transport);
+      if (transport.connection == null) {
+        channel.close();
+      }
+    };
+  }
+
+  @Override
+  public void sendResponse(ByteBuffer response) {
+    int sizeBytes = response.remaining();
+    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + sizeBytes);
+    node.responseBudget.reserveBytes(sizeBytes);
+    channel
+        .write(frame.writeInt(sizeBytes).writeBytes(response))
+        .addListener(result -> node.responseBudget.releaseBytes(sizeBytes));
+    loop.scheduleFlush(channel);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    if (channel.config().isAutoRead() != enabled) {
+      channel.config().setAutoRead(enabled);
+    }
+  }
+
+  @Override
+  public void close() {
+    channel.close();
+  }
+
+  @Override
+  public String getClientHost() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "unknown";
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf frame = (ByteBuf) message;
+    ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
+    frame.release();
+    callConnection(target -> target.receiveRequest(request));
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      // This may be called during a flush, when it is too late to add work to the iteration.
+      loop.execute(() -> callConnection(KafkaConnection::processRequests));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    loop.execute(() -> callConnection(KafkaConnection::close));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      loop.reportFatalError(cause);
+    } else if (!(cause instanceof IOException)) {
+      LOG.info("Closing the Kafka connection from {}: {}", getClientHost(), cause.toString());
+    }
+    channel.close();
+  }
+
+  private void callConnection(Consumer<KafkaConnection> action) {
+    try {
+      if (connection != null) {
+        action.accept(connection);
+      }
+    } catch (RuntimeException | Error failure) {
+      loop.reportFatalError(failure);
+    }
+  }
+
+  /** Splits the stream into frames, and charges the partial frame to the node's budget. */
+  private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    private final MemoryBudget budget;
+    private int reservedBytes;
+
+    FrameDecoder(MemoryBudget budget) {
+      super(Integer.BYTES + KafkaConnection.MAX_REQUEST_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+      this.budget = budget;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      super.channelRead(context, message);
+      setReservedBytes(context.isRemoved() ? 0 : actualReadableBytes());
+      if (reservedBytes > GUARANTEED_FRAME_BYTES && budget.getAvailableBytes() < 0) {
+        throw new IllegalStateException("The node's request buffers are full");
+      }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+      setReservedBytes(0);
+    }
+
+    private void setReservedBytes(int byteCount) {
+      if (byteCount != reservedBytes) {
+        budget.reserveBytes(byteCount - reservedBytes);
+        reservedBytes = byteCount;
+      }
+    }
+  }
+}

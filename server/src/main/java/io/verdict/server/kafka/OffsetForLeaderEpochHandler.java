@@ -1,0 +1,71 @@
+package io.verdict.server.kafka;
+
+import io.verdict.server.broker.EpochOffset;
+import io.verdict.server.broker.Partition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a consumer where a leader epoch ended. The current epoch ends at the log end offset: the
+ * last stable offset can drop at a failover, which the consumer would take for truncation.
+ */
+final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpochRequestData> {
+  private final KafkaLoop loop;
+
+  OffsetForLeaderEpochHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, OffsetForLeaderEpochRequestData data) {
+    PendingResponse.checkPartCount(
+        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+    OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    for (OffsetForLeaderTopic topic : data.topics()) {
+      OffsetForLeaderTopicResult topicResult =
+          new OffsetForLeaderTopicResult().setTopic(topic.topic());
+      response.topics().add(topicResult);
+      for (OffsetForLeaderPartition query : topic.partitions()) {
+        int groupId =
+            new PartitionKey(topic.topic(), query.partition()).findGroupId(loop.getMetadata());
+        if (groupId == PartitionKey.NO_GROUP) {
+          topicResult.partitions().add(createResult(query, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        } else {
+          loop.<EpochEndOffset>callGroupLoop(
+              groupId,
+              (owner, callback) ->
+                  callback.accept(findEpochEnd(owner.getPartition(groupId), query)),
+              pending.addPart(topicResult.partitions()::add));
+        }
+      }
+    }
+    pending.completePart();
+  }
+
+  private static EpochEndOffset findEpochEnd(
+      @Nullable Partition partition, OffsetForLeaderPartition query) {
+    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+    if (partition == null || error != Errors.NONE || query.leaderEpoch() < 0) {
+      return createResult(query, error);
+    }
+    if (query.leaderEpoch() > partition.getLeaderEpoch()) {
+      // The consumer has read from a later leader, so this one's log end proves nothing.
+      return createResult(query, Errors.UNKNOWN_LEADER_EPOCH);
+    }
+    EpochOffset end = partition.findEpochEnd(query.leaderEpoch());
+    return createResult(query, Errors.NONE)
+        .setLeaderEpoch(end.leaderEpoch())
+        .setEndOffset(end.offset());
+  }
+
+  private static EpochEndOffset createResult(OffsetForLeaderPartition query, Errors error) {
+    return new EpochEndOffset().setPartition(query.partition()).setErrorCode(error.code());
+  }
+}

@@ -1,0 +1,69 @@
+package io.verdict.server.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Streams a partition's committed records from the loop that owns it to a fetch session's loop,
+ * until it is cancelled. The mutable fields are confined to the partition's loop.
+ */
+final class PartitionWatch {
+  final int groupId;
+  final int expectedLeaderEpoch;
+  final int sessionLoopIndex;
+
+  /** Holds the records of each update until the session has sent or dropped them. */
+  final MemoryBudget budget;
+
+  /** Called on the session's loop. */
+  final BiConsumer<PartitionWatch, Update> listener;
+
+  long nextOffset;
+  boolean isCancelled;
+
+  /** Whether the watch waits for a disk read, a leadership check, or its resumption. */
+  boolean isBlocked;
+
+  /** Whether the session needs an update even without records: at first, and after an error. */
+  boolean needsUpdate = true;
+
+  /**
+   * The state of a partition, and the records that follow those of the previous update.
+   *
+   * @param nextOffset the offset that a client fetches after {@code batches}
+   * @param isSuspended whether the watch reads nothing more until it is resumed
+   */
+  record Update(
+      Errors error,
+      long logStartOffset,
+      long lastStableOffset,
+      List<ByteBuffer> batches,
+      int sizeBytes,
+      long nextOffset,
+      boolean isSuspended) {
+    static Update createSuspension(Errors error) {
+      return new Update(error, -1, -1, List.of(), 0, -1, true);
+    }
+
+    static Update createError(Errors error) {
+      return new Update(error, -1, -1, List.of(), 0, -1, false);
+    }
+  }
+
+  PartitionWatch(
+      int groupId,
+      long offset,
+      int expectedLeaderEpoch,
+      int sessionLoopIndex,
+      MemoryBudget budget,
+      BiConsumer<PartitionWatch, Update> listener) {
+    this.groupId = groupId;
+    this.nextOffset = offset;
+    this.expectedLeaderEpoch = expectedLeaderEpoch;
+    this.sessionLoopIndex = sessionLoopIndex;
+    this.budget = budget;
+    this.listener = listener;
+  }
+}

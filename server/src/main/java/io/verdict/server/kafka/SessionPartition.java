@@ -1,0 +1,82 @@
+package io.verdict.server.kafka;
+
+import io.verdict.server.kafka.PartitionWatch.Update;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a fetch session. It is confined to the session's event loop. */
+final class SessionPartition {
+  final PartitionKey key;
+
+  /** The updates with records that have not been sent. */
+  final ArrayDeque<Update> bufferedUpdates = new ArrayDeque<>(2);
+
+  // The client's latest parameters.
+  long fetchOffset;
+  int expectedLeaderEpoch;
+  int maxBytes;
+
+  int groupId = PartitionKey.NO_GROUP;
+  @Nullable PartitionWatch watch;
+
+  /** The fetch offset at which the buffered updates continue. */
+  long bufferOffset;
+
+  /** Whether the current watch has yet to send its first update. */
+  boolean isStarting;
+
+  // The partition's latest state.
+  Errors error = Errors.NONE;
+  long logStartOffset = -1;
+  long lastStableOffset = -1;
+
+  SessionPartition(PartitionKey key) {
+    this.key = key;
+  }
+
+  void recordState(Update update) {
+    error = update.error();
+    if (error == Errors.NONE) {
+      logStartOffset = update.logStartOffset();
+      lastStableOffset = update.lastStableOffset();
+    }
+  }
+
+  /**
+   * Removes buffered records up to the partition's limit and {@code availableBytes}.
+   *
+   * @param mustProgress whether the first update may exceed {@code availableBytes}
+   */
+  MemoryRecords takeRecords(int availableBytes, boolean mustProgress) {
+    int sizeBytes = 0;
+    int updateCount = 0;
+    for (Update update : bufferedUpdates) {
+      boolean fits =
+          updateCount == 0
+              ? mustProgress || update.sizeBytes() <= availableBytes
+              : sizeBytes + update.sizeBytes() <= Math.min(availableBytes, maxBytes);
+      if (!fits) {
+        break;
+      }
+      sizeBytes += update.sizeBytes();
+      updateCount++;
+    }
+    if (updateCount == 0) {
+      return MemoryRecords.EMPTY;
+    }
+    ByteBuffer records = ByteBuffer.allocate(sizeBytes);
+    for (; updateCount > 0; updateCount--) {
+      Update update = bufferedUpdates.removeFirst();
+      for (ByteBuffer batch : update.batches()) {
+        records.put(batch.duplicate());
+      }
+      bufferOffset = update.nextOffset();
+    }
+    Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
+    return MemoryRecords.readableRecords(records.flip());
+  }
+}
