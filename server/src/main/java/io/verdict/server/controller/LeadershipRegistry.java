@@ -65,9 +65,9 @@ public final class LeadershipRegistry {
     Confirmation next = new Confirmation(previous.term, loop.getMonotonicNanos());
     replica.confirmLeadership(
         confirmed -> {
-          if (confirmed && replica.getTerm() == previous.term) {
-            // A majority that answers but cannot commit is no quorum.
-            recordConfirmation(loop, replica, replica.hasQuorum() ? next : previous);
+          if (replica.isLeader() && replica.getTerm() == previous.term) {
+            // A leader may outlast a failed confirmation, or be confirmed yet unable to commit.
+            recordConfirmation(loop, replica, confirmed && replica.hasQuorum() ? next : previous);
           } else {
             // Fails if the replica has gained a later term, which has its own confirmations.
             confirmations.compareAndSet(replica.getGroupId(), previous, null);

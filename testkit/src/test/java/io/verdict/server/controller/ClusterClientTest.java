@@ -1,5 +1,7 @@
 package io.verdict.server.controller;
 
+import io.verdict.server.raft.Replica;
+
 import static io.verdict.server.controller.ControllerCluster.CONTROLLER_IDS;
 import static io.verdict.server.controller.ControllerCluster.FIRST_BROKER_ID;
 import static io.verdict.server.controller.ControllerCluster.SHARD_GROUP_ID;
@@ -153,6 +155,21 @@ class ClusterClientTest {
         .isLessThan(ofMillis(2_500));
     cluster.getNode(followerIds.get(0)).process.resume();
     assertThat(cluster.runUntil(() -> client.hasQuorum(SHARD_GROUP_ID))).isLessThan(ofSeconds(3));
+  }
+
+  @Test
+  void keepsAnnouncingLeaderThatBrieflyLostContact() {
+    int leaderId = client.getLeaderId(SHARD_GROUP_ID);
+    Replica leader = cluster.getReplica(leaderId, SHARD_GROUP_ID);
+    long term = leader.getTerm();
+    // The followers are paused, so the leader cannot reconnect and they cannot campaign.
+    List<Integer> followerIds = CONTROLLER_IDS.stream().filter(nodeId -> nodeId != leaderId).toList();
+    followerIds.forEach(nodeId -> cluster.getNode(nodeId).process.pauseFor(ofMillis(400)));
+    cluster.simulator.getNetwork().resetConnections(getHost(leaderId));
+    cluster.simulator.runFor(ofSeconds(5));
+    assertThat(leader.isLeader()).isTrue();
+    assertThat(leader.getTerm()).isEqualTo(term);
+    assertThat(client.hasQuorum(SHARD_GROUP_ID)).isTrue();
   }
 
   @ParameterizedTest
