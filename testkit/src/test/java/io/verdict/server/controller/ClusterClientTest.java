@@ -1,7 +1,5 @@
 package io.verdict.server.controller;
 
-import io.verdict.server.raft.Replica;
-
 import static io.verdict.server.controller.ControllerCluster.CONTROLLER_IDS;
 import static io.verdict.server.controller.ControllerCluster.FIRST_BROKER_ID;
 import static io.verdict.server.controller.ControllerCluster.SHARD_GROUP_ID;
@@ -25,6 +23,7 @@ import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
+import io.verdict.server.raft.Replica;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -163,8 +162,9 @@ class ClusterClientTest {
     Replica leader = cluster.getReplica(leaderId, SHARD_GROUP_ID);
     long term = leader.getTerm();
     // The followers are paused, so the leader cannot reconnect and they cannot campaign.
-    List<Integer> followerIds = CONTROLLER_IDS.stream().filter(nodeId -> nodeId != leaderId).toList();
-    followerIds.forEach(nodeId -> cluster.getNode(nodeId).process.pauseFor(ofMillis(400)));
+    List<Integer> followerIds =
+        CONTROLLER_IDS.stream().filter(nodeId -> nodeId != leaderId).toList();
+    followerIds.forEach(nodeId -> cluster.getNode(nodeId).process.pauseFor(ofMillis(300)));
     cluster.simulator.getNetwork().resetConnections(getHost(leaderId));
     cluster.simulator.runFor(ofSeconds(5));
     assertThat(leader.isLeader()).isTrue();
