@@ -67,6 +67,17 @@ deleted while it is a voter and C is not. So a new target set starts a new leade
 reports of the current epoch count. Randomized retargeting under faults does not hit this window
 (six seeds pass without the rule), so `PlacementTest` checks the rule directly.
 
+## On real processes
+
+One 60 s run on a busy machine: 3 controllers, 6 brokers, 108 partitions, 1,000 txn/s, with a broker
+killed and restarted, another paused for 4 s, a partial drain and a rebalance. The history check passed,
+with no failed or unknown checkout. New leaders were chosen 57 ms after the kill and 0.97 s after the
+pause; the longest commit took 1.02 s. The drain moved about 3 small partitions a second.
+
+The longest checkout took 4.1 s: deliveries from the paused broker's partitions resumed only with the
+broker. The likely cause is that the stock consumer waits on its fetch there, and nothing makes it
+refresh its metadata. Faster failover cannot fix that.
+
 ## Metadata for 6,000 clients
 
 Snapshots and deltas group partitions by their replica set and by their leader, so they share
