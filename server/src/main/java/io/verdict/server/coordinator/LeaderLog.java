@@ -153,8 +153,7 @@ final class LeaderLog {
         && getAdmissionError() == ErrorCode.NONE) {
       bufferedBatches.add(new Batch());
     }
-    if (!bufferedBatches.isEmpty()) {
-      scheduleFlush();
+    if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty()) { scheduleFlush();
     }
   }
 
@@ -179,10 +178,13 @@ final class LeaderLog {
       unconfirmedTasks = new ArrayList<>();
       replica.confirmLeadership(
           confirmed -> {
-            waitingTaskCount -= tasks.size();
             if (confirmed && active) {
-              tasks.forEach(Runnable::run);
-            }
+          waitingTaskCount -= tasks.size();
+          tasks.forEach(Runnable::run);
+        } else {
+          // Contact with the majority may return within this term; the next tick tries again.
+          unconfirmedTasks.addAll(tasks);
+        }
           });
     }
   }

@@ -1,0 +1,22 @@
+class KeysTest {
+  @Test
+  void validKeyIsWellFormedAndWithinTheByteLimit() {
+    assertThat(List.of("a", "a".repeat(255), "€".repeat(85), "😀")).allMatch(Limits::isValidKey);
+    assertThat(List.of("", "a".repeat(256), "€".repeat(86), "\uD83D", "a\uDE00")).noneMatch(Limits::isValidKey);
+  }
+
+  @Test
+  void shardOfAKeyIsStable() {
+    assertThat(Shards.getKeyShard("order-1842", 255)).isEqualTo(234);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 16})
+  void sequentialKeysSpreadEvenly(int shardCount) {
+    int[] keyCounts = new int[shardCount];
+    for (int number = 0; number < 10_000 * shardCount; number++) {
+      keyCounts[Shards.getKeyShard("order-" + number, shardCount)]++;
+    }
+    assertThat(Arrays.stream(keyCounts)).allMatch(count -> Math.abs(count - 10_000) < 500);
+  }
+}

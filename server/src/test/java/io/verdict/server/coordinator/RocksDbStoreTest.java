@@ -1,0 +1,82 @@
+import io.verdict.server.coordinator.KeyValueStore.Entry;
+
+class RocksDbStoreTest {
+  private static final long TABLE_ID = 7;
+  private static final int ENTRY_COUNT = 2_000;
+
+  @TempDir Path directory;
+  private RocksDbStoreFactory factory;
+  private KeyValueStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    factory = new RocksDbStoreFactory(directory, 64 << 20);
+    store = factory.openStore(0);
+  }
+
+  @AfterEach
+  void closeStore() {
+    factory.close();
+  }
+
+  @Test
+  void flushedWritesAndDroppedTablesSurviveReopening() throws IOException {
+    store.putEntries(TABLE_ID, createEntries());
+    store.putEntries(Long.MAX_VALUE, createEntries().subList(0, 1));
+    store.putEntries(1, createEntries());
+    store.flushWrites();
+    store.sealTable(TABLE_ID);
+    store.dropTable(1);
+
+    closeStore();
+    openStore();
+
+    List<byte[]> keys = List.of(encodeNumber(5), encodeNumber(ENTRY_COUNT));
+    assertThat(store.getTableIds()).containsExactly(TABLE_ID, Long.MAX_VALUE);
+    assertThat(store.getValues(TABLE_ID, keys)).containsExactly(encodeNumber(-5), null);
+    assertThat(store.getValues(1, keys)).containsExactly(null, null);
+  }
+
+  @Test
+  void boundedScansReturnEveryEntryInUnsignedOrder() throws IOException {
+    store.putEntries(TABLE_ID, createEntries());
+
+    for (int number = 0; number < ENTRY_COUNT; number += 10) {
+      assertThat(store.scanEntries(TABLE_ID, encodeNumber(number), 80)).extracting(Entry::key)
+          .containsExactlyElementsOf(IntStream.range(number, number + 10).mapToObj(RocksDbStoreTest::encodeNumber).toList());
+    }
+    assertThat(store.scanEntries(TABLE_ID, encodeNumber(ENTRY_COUNT), 80)).isEmpty();
+  }
+
+  @Test
+  void corruptBlockIsAnErrorAndNotAMissingKey() throws IOException {
+    store.putEntries(TABLE_ID, createEntries());
+    store.flushWrites();
+    closeStore();
+    try (Stream<Path> files = Files.walk(directory)) {
+      Path file = files.filter(path -> path.toString().endsWith(".sst")).findAny().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[20] ^= 1;
+      Files.write(file, bytes);
+    }
+    openStore();
+
+    assertThatThrownBy(() -> store.getValues(TABLE_ID, List.of(encodeNumber(1)))).isInstanceOf(IOException.class).hasMessageContaining("checksum");
+    assertThatThrownBy(() -> store.scanEntries(TABLE_ID, encodeNumber(0), 80)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void closedStoreThrowsInsteadOfUsingFreedMemory() {
+    closeStore();
+
+    assertThatThrownBy(store::flushWrites).hasMessageContaining("closed");
+  }
+
+  private static List<Entry> createEntries() {
+    return IntStream.range(0, ENTRY_COUNT).mapToObj(number -> new Entry(encodeNumber(number), encodeNumber(-number))).toList();
+  }
+
+  private static byte[] encodeNumber(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+}

@@ -1,0 +1,157 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.transaction.Decision;
+import java.time.Duration;
+import io.verdict.protocol.ErrorCode;
+import java.util.stream.IntStream;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
+import java.util.List;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.transaction.Shards;
+import org.junit.jupiter.api.Test;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
+import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
+
+class IdempotencyKeyTest extends CoordinatorFixture {
+  /** Exceeds the key lifetime by a generation, the drift margin and a log time interval. */
+  private static final Duration EXPIRY_DELAY = Duration.ofSeconds(85);
+
+  @Test
+  void secondAttemptLearnsTheWinnerAlsoAfterARestart() {
+    TransactionId winner = createId(KEY_SHARD, 0);
+    assertThat(lookupKey().state()).isEqualTo(KeyState.NOT_FOUND);
+    long logIndex = commitTransaction(winner, KEY).logIndex();
+    cluster.restartAllAfterPowerLoss();
+
+    Decision duplicate = commitTransaction(createId(openProducer("checkout-2"), KEY_SHARD, 0), KEY);
+
+    assertThat(duplicate.abortReason()).isEqualTo(AbortReason.DUPLICATE_KEY);
+    assertThat(duplicate.keyWinner()).isEqualTo(winner);
+    assertThat(lookupKey().logIndex()).isEqualTo(logIndex);
+  }
+
+  @Test
+  void attemptsThatAreReadTogetherCommitOnce() {
+    List<TransactionStatus> responses = exchangeMessages(KEY_SHARD, TransactionStatus.class,
+        createCommit(createId(KEY_SHARD, 0), KEY), createCommit(createId(KEY_SHARD, 1), KEY), new ResolveKey(1, KEY, ResolveKey.NO_HANDLE));
+
+    assertThat(responses).extracting(status -> status.decision().abortReason()).containsExactly(null, AbortReason.DUPLICATE_KEY);
+    assertThat(client.getReceived(KeyStatus.class)).extracting(KeyStatus::winner).containsExactly(createId(KEY_SHARD, 0));
+  }
+
+  @Test
+  void race2DelayedCommitWinsIfTheRetryOnlyAbortedItsAttempt() {
+    ClientHost first = startDelayedCommit();
+
+    resolveTransaction(createId(openProducer("checkout-2"), KEY_SHARD, 0));
+    assertThat(lookupKey().state()).isEqualTo(KeyState.NOT_FOUND);
+
+    assertThat(waitForDecision(first).isCommitted()).isTrue();
+    assertThat(resolveKey(0).winner()).isEqualTo(createId(KEY_SHARD, 0));
+  }
+
+  @Test
+  void race2DelayedCommitLosesIfTheRetryClosedTheKey() {
+    ClientHost first = startDelayedCommit();
+
+    assertThat(resolveKey(0).state()).isEqualTo(KeyState.CLOSED);
+
+    assertThat(waitForDecision(first).abortReason()).isEqualTo(AbortReason.KEY_CLOSED);
+  }
+
+  @Test
+  void commitThatIsFencedDuringItsKeyReadLeavesTheKeyUnused() {
+    String key = IntStream.range(0, 100).mapToObj(number -> "order-" + number).filter(candidate -> Shards.getKeyShard(candidate, SHARD_COUNT) == HOME_SHARD).findFirst().orElseThrow();
+    TransactionId rival = createId(openProducer("checkout-2"), HOME_SHARD, 0);
+
+    exchangeMessages(HOME_SHARD, TransactionStatus.class,
+        createCommit(createId(HOME_SHARD, 0), key), createCommit(rival, key), new CloseProducer(producer.producerId(), producer.epoch()));
+
+    assertThat(getStatus(createId(HOME_SHARD, 0)).decision().abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(getStatus(rival).decision().isCommitted()).isTrue();
+  }
+
+  @Test
+  void keyIsKeptForRetentionPlusWindowWhateverTheWallClockSays() {
+    commitTransaction(createId(KEY_SHARD, 0), KEY);
+    cluster.hosts.forEach(host -> host.process.stepWallClock(Duration.ofDays(400)));
+
+    simulator.runFor(KEY_RETENTION.plus(RESOLVE_WINDOW));
+    assertThat(lookupKey().state()).isEqualTo(KeyState.COMMITTED);
+
+    simulator.runFor(Duration.ofSeconds(25));
+    assertThat(lookupKey().state()).isEqualTo(KeyState.NOT_FOUND);
+    assertThat(commitTransaction(createId(KEY_SHARD, 1), KEY).isCommitted()).isTrue();
+    assertThat(getStatus(createId(KEY_SHARD, 0)).decision().isCommitted()).isTrue();
+  }
+
+  @Test
+  void handleOfAnExpiredCommitIsNeverAborted() {
+    long handleTimeMillis = producer.logTimesMillis()[KEY_SHARD];
+    commitTransaction(createId(KEY_SHARD, 0), KEY);
+    simulator.runFor(EXPIRY_DELAY);
+    assertThat(resolveKey(handleTimeMillis).error()).isEqualTo(ErrorCode.EXPIRED);
+
+    assertThat(resolveKey(ResolveKey.NO_HANDLE).state()).isEqualTo(KeyState.CLOSED);
+
+    assertThat(resolveKey(handleTimeMillis).error()).isEqualTo(ErrorCode.EXPIRED);
+  }
+
+  @Test
+  void committedAnswerOfAHandleIsPermanent() {
+    long handleTimeMillis = producer.logTimesMillis()[KEY_SHARD];
+    commitTransaction(createId(KEY_SHARD, 0), KEY);
+    assertThat(resolveKey(handleTimeMillis).state()).isEqualTo(KeyState.COMMITTED);
+
+    simulator.runFor(EXPIRY_DELAY);
+    cluster.restartAllAfterPowerLoss();
+
+    assertThat(resolveKey(handleTimeMillis).winner()).isEqualTo(createId(KEY_SHARD, 0));
+  }
+
+  @Test
+  void closedAnswerOfAHandleIsPermanent() {
+    simulator.runFor(EXPIRY_DELAY);
+    long handleTimeMillis = getStatus(createId(KEY_SHARD, 0)).logTimeMillis();
+    simulator.runFor(RESOLVE_WINDOW.minusSeconds(3));
+    assertThat(resolveKey(handleTimeMillis).state()).isEqualTo(KeyState.CLOSED);
+
+    simulator.runFor(EXPIRY_DELAY);
+
+    assertThat(resolveKey(handleTimeMillis).state()).isEqualTo(KeyState.CLOSED);
+    assertThat(commitTransaction(createId(KEY_SHARD, 0), KEY).abortReason()).isEqualTo(AbortReason.KEY_CLOSED);
+  }
+
+  @Test
+  void handleFromTheFutureIsInvalid() {
+    assertThat(resolveKey(Long.MAX_VALUE).error()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(lookupKey().state()).isEqualTo(KeyState.NOT_FOUND);
+  }
+
+  private ClientHost startDelayedCommit() {
+    ClientHost sender = cluster.startClient();
+    delayCommits(sender, Duration.ofSeconds(2));
+    cluster.sendMessages(sender, cluster.waitForLeader(KEY_SHARD), KEY_SHARD, createCommit(createId(KEY_SHARD, 0), KEY));
+    simulator.runFor(Duration.ofMillis(100));
+    return sender;
+  }
+
+  private Decision waitForDecision(ClientHost sender) {
+    simulator.runUntil(() -> !sender.getReceived(TransactionStatus.class).isEmpty(), SimulatedControllers.TIMEOUT);
+    return sender.getReceived(TransactionStatus.class).get(0).decision();
+  }
+
+  private KeyStatus lookupKey() {
+    return cluster.runCall(client, caller -> caller.lookupKey(KEY));
+  }
+
+  private KeyStatus resolveKey(long handleLogTimeMillis) {
+    return cluster.runCall(client, caller -> caller.resolveKey(KEY, handleLogTimeMillis));
+  }
+}

@@ -1,0 +1,126 @@
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import com.google.common.io.MoreFiles;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+
+/** Three controllers and a client in this process, on real sockets, files and RocksDB. */
+final class MeasuredControllers implements AutoCloseable {
+  static final int NODE_COUNT = 3;
+  static final int SHARD_COUNT = 5;
+
+  final CoordinatorClient client;
+  private final Path directory;
+  private final long storeMemoryBytes;
+  private final List<Controller> controllers = new ArrayList<>();
+  private final Map<Integer, RunningNode> nodes = new TreeMap<>();
+  private final NettyNetwork clientNetwork = new NettyNetwork("client", 1, MeasuredControllers::haltProcess);
+
+  private record RunningNode(Node node, NettyNetwork network, ThreadWorkerFactory workers, RocksDbStoreFactory stores, FileDisk disk) {}
+
+  MeasuredControllers(Path directory, long storeMemoryBytes) throws IOException {
+    this.directory = directory;
+    this.storeMemoryBytes = storeMemoryBytes;
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        controllers.add(new Controller(nodeId, new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort())));
+      }
+    }
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      startNode(nodeId);
+    }
+    EventLoop loop = clientNetwork.getLoops().get(0);
+    List<Address> addresses = controllers.stream().map(Controller::address).toList();
+    client = CompletableFuture.supplyAsync(() -> new CoordinatorClient(loop, addresses, SHARD_COUNT, ClusterClient.Role.CLIENT), loop).join();
+  }
+
+  static Path getStoreDirectory(Path directory, int nodeId) {
+    return directory.resolve("store-" + nodeId);
+  }
+
+  void startNode(int nodeId) throws IOException {
+    Address address = controllers.get(nodeId).address();
+    NettyNetwork network = new NettyNetwork("node" + nodeId, 1, MeasuredControllers::haltProcess);
+    ThreadWorkerFactory workers = new ThreadWorkerFactory("node" + nodeId, MeasuredControllers::haltProcess);
+    RocksDbStoreFactory stores = new RocksDbStoreFactory(getStoreDirectory(directory, nodeId), storeMemoryBytes);
+    FileDisk disk = FileDisk.open(directory.resolve("node-" + nodeId));
+    NodeConfig config = new NodeConfig(nodeId, Set.of(NodeConfig.Role.CONTROLLER), controllers, address, address, null, SHARD_COUNT);
+    // Small segments and retention make a rebuilt replica copy the store instead of the whole log.
+    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
+    StorageConfig storage = defaults.storage();
+    CoordinatorConfig coordinator = defaults.coordinator();
+    ComponentConfigs configs = new ComponentConfigs(
+        new StorageConfig(storage.walFileBytes(), storage.checkpointBytes(), storage.checkpointInterval(), storage.snapshotsPerIteration(), storage.cacheBytes(), storage.chunkBytes(), 4 << 20, storage.indexIntervalBytes(), storage.reserveBytes()),
+        defaults.raft(), defaults.controller(),
+        new CoordinatorConfig(coordinator.keyRetention(), coordinator.resolveWindow(), coordinator.producerIdleTimeout(), coordinator.maxOpenProducers(), coordinator.maxPendingRequests(), 8 << 20),
+        defaults.broker());
+    Node node = Node.startNode(config, configs, new NodeEnvironment(network, disk, workers, stores, new Random(), () -> 0));
+    nodes.put(nodeId, new RunningNode(node, network, workers, stores, disk));
+  }
+
+  /** Stops a node without a handover or a flush. */
+  void stopNode(int nodeId) throws IOException {
+    RunningNode running = nodes.remove(nodeId);
+    running.network().close();
+    running.workers().close();
+    running.node().getStorage().close();
+    running.stores().close();
+    running.disk().close();
+  }
+
+  void eraseNode(int nodeId) throws IOException {
+    MoreFiles.deleteRecursively(directory.resolve("node-" + nodeId));
+    MoreFiles.deleteRecursively(getStoreDirectory(directory, nodeId));
+  }
+
+  /** Returns whether the node's current data directory is a voter of every shard. */
+  boolean isVoter(int nodeId) {
+    NodeLoop loop = nodes.get(nodeId).node().getServingLoops().join().get(0);
+    ReplicaId self = new ReplicaId(nodeId, loop.context().identity().directoryId());
+    return CompletableFuture.supplyAsync(() -> loop.coordinator().getReplicas().stream().allMatch(replica -> replica.getVoters().contains(self)), loop.context().loop()).join();
+  }
+
+  int getLeaderId(int shard) {
+    return runCall(() -> CompletableFuture.completedFuture(client.getCluster().getLeaderId(GroupIds.getShardGroupId(shard))));
+  }
+
+  <T> T runCall(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(call, client.getLoop()).thenCompose(future -> future).join();
+  }
+
+  static long measureDiskBytes(Path path) throws IOException {
+    try (Stream<Path> files = Files.walk(path)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  static long measureHeapMebibytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20;
+  }
+
+  /** Returns a number from a file of this process under Linux's {@code /proc}. */
+  static long readProcessCounter(String fileName, String counterName) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+        .filter(line -> line.startsWith(counterName + ":"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
+  static String formatLatencies(Histogram micros) {
+    return "count=%d p50=%d us p99=%d us p99.9=%d us max=%d us".formatted(micros.getTotalCount(), micros.getValueAtPercentile(50), micros.getValueAtPercentile(99), micros.getValueAtPercentile(99.9), micros.getMaxValue());
+  }
+
+  static void haltProcess(Throwable failure) {
+    LoggerFactory.getLogger(MeasuredControllers.class).error("Fatal error", failure);
+    Runtime.getRuntime().halt(1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    clientNetwork.close();
+    for (int nodeId : List.copyOf(nodes.keySet())) {
+      stopNode(nodeId);
+    }
+  }
+}
