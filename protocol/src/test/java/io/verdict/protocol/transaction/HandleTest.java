@@ -1,3 +1,10 @@
+package io.verdict.protocol.transaction;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 class HandleTest {
   private static final UUID CLUSTER_ID = UUID.fromString("01234567-89ab-cdef-0123-456789abcdef");
   private static final TransactionHandle TRANSACTION = new TransactionHandle(CLUSTER_ID, new TransactionId(1_207, 3, 2, 1_000_000));

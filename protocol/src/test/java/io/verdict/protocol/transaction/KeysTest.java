@@ -1,3 +1,11 @@
+package io.verdict.protocol.transaction;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
 class KeysTest {
   @Test
   void validKeyIsWellFormedAndWithinTheByteLimit() {

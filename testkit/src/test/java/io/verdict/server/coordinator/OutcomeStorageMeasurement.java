@@ -1,3 +1,26 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.transaction.AbortReason;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.net.EventLoop;
+import org.HdrHistogram.Histogram;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.verdict.protocol.netty.NettyNetwork;
+import java.nio.file.Path;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.transaction.Shards;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.verdict.server.runtime.ThreadWorkerFactory;
+import io.verdict.protocol.transaction.TransactionId;
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.verdict.server.coordinator.MeasuredControllers.SHARD_COUNT;
 import static io.verdict.server.coordinator.MeasuredControllers.measureHeapMebibytes;
 

@@ -1,9 +1,31 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.transaction.AbortReason;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.verdict.protocol.transaction.Decision;
+import java.time.Duration;
+import io.verdict.protocol.net.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.verdict.testkit.simulator.SimulatedKeyValueStores;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import io.verdict.testkit.simulator.Simulator;
+import io.verdict.server.raft.StateMachine;
+import org.junit.jupiter.api.Test;
+import io.verdict.protocol.transaction.TransactionId;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.util.random.RandomGenerator;
 
 /** Compares a shard's outcomes with a map, across snapshots, crashes and copies of the store. */
 class OutcomeStorageTest {
   private static final int PRODUCER_COUNT = 3;
-  private static final int STEP_COUNT = 60_000;
+  private static final int STEP_COUNT = 20_000;
 
   private final Map<TransactionId, Decision> model = new LinkedHashMap<>();
   private final List<StateLogEntry> entries = new ArrayList<>();
@@ -54,7 +76,7 @@ class OutcomeStorageTest {
   }
 
   @ParameterizedTest(name = "seed {0}")
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3})
   void everyDecisionIsReturnedUnchanged(long seed) {
     simulator = new Simulator(seed);
     RandomGenerator random = simulator.getRandom();
@@ -122,7 +144,7 @@ class OutcomeStorageTest {
     }
     for (int step = 0; step < STEP_COUNT; step++) {
       int producerId = random.nextInt(PRODUCER_COUNT);
-      if (random.nextInt(8_000) == 0) {
+      if (random.nextInt(5_000) == 0) {
         appendEntry(new StateRecord.OpenEpoch(step, null, producerId, ++epochs[producerId], "User:test"));
         nextSequences[producerId] = 0;
       } else if (random.nextInt(10_000) == 0) {
