@@ -1,16 +1,19 @@
 package io.verdict.protocol.transaction;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class KeysTest {
   @Test
   void validKeyIsWellFormedAndWithinTheByteLimit() {
     assertThat(List.of("a", "a".repeat(255), "€".repeat(85), "😀")).allMatch(Limits::isValidKey);
-    assertThat(List.of("", "a".repeat(256), "€".repeat(86), "\uD83D", "a\uDE00")).noneMatch(Limits::isValidKey);
+    assertThat(List.of("", "a".repeat(256), "€".repeat(86), "\uD83D", "a\uDE00"))
+        .noneMatch(Limits::isValidKey);
   }
 
   @Test

@@ -153,7 +153,8 @@ final class LeaderLog {
         && getAdmissionError() == ErrorCode.NONE) {
       bufferedBatches.add(new Batch());
     }
-    if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty()) { scheduleFlush();
+    if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty()) {
+      scheduleFlush();
     }
   }
 
@@ -179,12 +180,12 @@ final class LeaderLog {
       replica.confirmLeadership(
           confirmed -> {
             if (confirmed && active) {
-          waitingTaskCount -= tasks.size();
-          tasks.forEach(Runnable::run);
-        } else {
-          // Contact with the majority may return within this term; the next tick tries again.
-          unconfirmedTasks.addAll(tasks);
-        }
+              waitingTaskCount -= tasks.size();
+              tasks.forEach(Runnable::run);
+            } else {
+              // Contact with the majority may return within this term; the next tick tries again.
+              unconfirmedTasks.addAll(tasks);
+            }
           });
     }
   }

@@ -1,19 +1,20 @@
 package io.verdict.server.coordinator;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.verdict.server.coordinator.KeyValueStore.Entry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RocksDbStoreTest {
   private static final long TABLE_ID = 7;
@@ -57,8 +58,12 @@ class RocksDbStoreTest {
     store.putEntries(TABLE_ID, createEntries());
 
     for (int number = 0; number < ENTRY_COUNT; number += 10) {
-      assertThat(store.scanEntries(TABLE_ID, encodeNumber(number), 80)).extracting(Entry::key)
-          .containsExactlyElementsOf(IntStream.range(number, number + 10).mapToObj(RocksDbStoreTest::encodeNumber).toList());
+      assertThat(store.scanEntries(TABLE_ID, encodeNumber(number), 80))
+          .extracting(Entry::key)
+          .containsExactlyElementsOf(
+              IntStream.range(number, number + 10)
+                  .mapToObj(RocksDbStoreTest::encodeNumber)
+                  .toList());
     }
     assertThat(store.scanEntries(TABLE_ID, encodeNumber(ENTRY_COUNT), 80)).isEmpty();
   }
@@ -76,8 +81,11 @@ class RocksDbStoreTest {
     }
     openStore();
 
-    assertThatThrownBy(() -> store.getValues(TABLE_ID, List.of(encodeNumber(1)))).isInstanceOf(IOException.class).hasMessageContaining("checksum");
-    assertThatThrownBy(() -> store.scanEntries(TABLE_ID, encodeNumber(0), 80)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> store.getValues(TABLE_ID, List.of(encodeNumber(1))))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("checksum");
+    assertThatThrownBy(() -> store.scanEntries(TABLE_ID, encodeNumber(0), 80))
+        .isInstanceOf(IOException.class);
   }
 
   @Test
@@ -88,7 +96,9 @@ class RocksDbStoreTest {
   }
 
   private static List<Entry> createEntries() {
-    return IntStream.range(0, ENTRY_COUNT).mapToObj(number -> new Entry(encodeNumber(number), encodeNumber(-number))).toList();
+    return IntStream.range(0, ENTRY_COUNT)
+        .mapToObj(number -> new Entry(encodeNumber(number), encodeNumber(-number)))
+        .toList();
   }
 
   private static byte[] encodeNumber(int number) {

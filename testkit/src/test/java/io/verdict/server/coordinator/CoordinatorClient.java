@@ -1,38 +1,40 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
-import io.verdict.protocol.net.Address;
-import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
-import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
-import java.util.concurrent.CompletableFuture;
-import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.ConnectionHandler;
-import java.util.function.Consumer;
-import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.Map;
-import io.verdict.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
-import java.util.function.Predicate;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
-import java.util.Set;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A minimal client of the coordinator's messages, confined to one simulated or real event loop. It
  * has at most one pending request per transaction or request id.
@@ -49,14 +51,21 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
   private final Map<Object, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private Consumer<Message> messageListener = message -> {};
 
-  private record PendingRequest(int shard, Message message, long startNanos, CompletableFuture<Message> response) {}
+  private record PendingRequest(
+      int shard, Message message, long startNanos, CompletableFuture<Message> response) {}
 
-  CoordinatorClient(EventLoop loop, List<Address> addresses, int shardCount, ClusterClient.Role role) {
+  CoordinatorClient(
+      EventLoop loop, List<Address> addresses, int shardCount, ClusterClient.Role role) {
     this.loop = loop;
     this.shardCount = shardCount;
     cluster = new ClusterClient(loop, addresses, this, role);
     cluster.addListener(this);
-    loop.scheduleRepeating(RESEND_INTERVAL_NANOS, () -> resendRequests(request -> loop.getMonotonicNanos() - request.startNanos() >= RESEND_INTERVAL_NANOS));
+    loop.scheduleRepeating(
+        RESEND_INTERVAL_NANOS,
+        () ->
+            resendRequests(
+                request ->
+                    loop.getMonotonicNanos() - request.startNanos() >= RESEND_INTERVAL_NANOS));
   }
 
   EventLoop getLoop() {
@@ -75,9 +84,11 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
     return reopenProducer(transactionalId, -1, -1);
   }
 
-  CompletableFuture<OpenProducerResponse> reopenProducer(String transactionalId, long producerId, int epoch) {
+  CompletableFuture<OpenProducerResponse> reopenProducer(
+      String transactionalId, long producerId, int epoch) {
     int shard = Shards.getHomeShard(transactionalId, shardCount);
-    return openProducer(new OpenProducer(createRequestId(), shard, transactionalId, producerId, epoch));
+    return openProducer(
+        new OpenProducer(createRequestId(), shard, transactionalId, producerId, epoch));
   }
 
   CompletableFuture<OpenProducerResponse> openProducer(OpenProducer request) {
@@ -91,15 +102,24 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
 
   CompletableFuture<ProducerStatus> checkProducer(long producerId, int epoch) {
     long requestId = createRequestId();
-    return sendRequest(requestId, Shards.getHomeShard(producerId, shardCount), new CheckProducer(requestId, producerId, epoch), ProducerStatus.class);
+    return sendRequest(
+        requestId,
+        Shards.getHomeShard(producerId, shardCount),
+        new CheckProducer(requestId, producerId, epoch),
+        ProducerStatus.class);
   }
 
   CompletableFuture<TransactionStatus> commitTransaction(TransactionId id, @Nullable String key) {
-    return sendRequest(id, id.shard(), new CommitTransaction(id, NO_PARTICIPANTS, key), TransactionStatus.class);
+    return sendRequest(
+        id, id.shard(), new CommitTransaction(id, NO_PARTICIPANTS, key), TransactionStatus.class);
   }
 
   CompletableFuture<TransactionStatus> resolveTransaction(TransactionId id) {
-    return sendRequest(id, id.shard(), new AbortTransaction(id, NO_PARTICIPANTS, AbortReason.RESOLVED), TransactionStatus.class);
+    return sendRequest(
+        id,
+        id.shard(),
+        new AbortTransaction(id, NO_PARTICIPANTS, AbortReason.RESOLVED),
+        TransactionStatus.class);
   }
 
   CompletableFuture<TransactionStatus> getStatus(TransactionId id) {
@@ -108,20 +128,30 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
 
   CompletableFuture<KeyStatus> lookupKey(String key) {
     long requestId = createRequestId();
-    return sendRequest(requestId, Shards.getKeyShard(key, shardCount), new LookupKey(requestId, key), KeyStatus.class);
+    return sendRequest(
+        requestId,
+        Shards.getKeyShard(key, shardCount),
+        new LookupKey(requestId, key),
+        KeyStatus.class);
   }
 
   CompletableFuture<KeyStatus> resolveKey(String key, long handleLogTimeMillis) {
     long requestId = createRequestId();
-    return sendRequest(requestId, Shards.getKeyShard(key, shardCount), new ResolveKey(requestId, key, handleLogTimeMillis), KeyStatus.class);
+    return sendRequest(
+        requestId,
+        Shards.getKeyShard(key, shardCount),
+        new ResolveKey(requestId, key, handleLogTimeMillis),
+        KeyStatus.class);
   }
 
   private long createRequestId() {
     return loop.getRandom().nextLong();
   }
 
-  private <T> CompletableFuture<T> sendRequest(Object requestKey, int shard, Message message, Class<T> responseType) {
-    PendingRequest request = new PendingRequest(shard, message, loop.getMonotonicNanos(), new CompletableFuture<>());
+  private <T> CompletableFuture<T> sendRequest(
+      Object requestKey, int shard, Message message, Class<T> responseType) {
+    PendingRequest request =
+        new PendingRequest(shard, message, loop.getMonotonicNanos(), new CompletableFuture<>());
     if (pendingRequests.put(requestKey, request) != null) {
       throw new IllegalStateException("Two pending requests for " + requestKey);
     }
@@ -157,7 +187,8 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
   }
 
   private void completeRequest(Object requestKey, ErrorCode error, Message response) {
-    PendingRequest request = RETRIABLE_ERRORS.contains(error) ? null : pendingRequests.remove(requestKey);
+    PendingRequest request =
+        RETRIABLE_ERRORS.contains(error) ? null : pendingRequests.remove(requestKey);
     if (request != null) {
       request.response().complete(response);
     }

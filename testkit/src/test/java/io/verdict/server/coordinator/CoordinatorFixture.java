@@ -1,25 +1,26 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
-import org.junit.jupiter.api.BeforeEach;
-import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
-import java.util.concurrent.CompletableFuture;
-import io.verdict.protocol.transaction.Decision;
-import java.time.Duration;
-import io.verdict.protocol.ErrorCode;
-import java.util.function.Function;
-import java.util.List;
-import io.verdict.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
-import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
-import io.verdict.protocol.transaction.Shards;
-import io.verdict.testkit.simulator.Simulator;
-import io.verdict.server.wal.StorageConfig;
-import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
+import io.verdict.server.wal.StorageConfig;
+import io.verdict.testkit.simulator.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 
 /** A running cluster with short retention periods, a client and an open producer. */
 abstract class CoordinatorFixture {
@@ -27,7 +28,8 @@ abstract class CoordinatorFixture {
   static final Duration KEY_RETENTION = Duration.ofSeconds(40);
   static final Duration RESOLVE_WINDOW = Duration.ofSeconds(20);
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(200);
-  static final CoordinatorConfig CONFIG = new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10);
+  static final CoordinatorConfig CONFIG =
+      new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10);
   static final String TRANSACTIONAL_ID = "checkout-1";
   static final int HOME_SHARD = Shards.getHomeShard(TRANSACTIONAL_ID, SHARD_COUNT);
   static final int OTHER_SHARD = (HOME_SHARD + 1) % SHARD_COUNT;
@@ -54,7 +56,8 @@ abstract class CoordinatorFixture {
   }
 
   OpenProducerResponse openProducer(String transactionalId) {
-    OpenProducerResponse response = cluster.runCall(client, caller -> caller.openProducer(transactionalId));
+    OpenProducerResponse response =
+        cluster.runCall(client, caller -> caller.openProducer(transactionalId));
     assertThat(response.error()).isEqualTo(ErrorCode.NONE);
     return response;
   }
@@ -88,12 +91,18 @@ abstract class CoordinatorFixture {
   }
 
   /** Runs a request for each id concurrently, and returns the decisions in order. */
-  List<Decision> runConcurrently(List<TransactionId> ids, Function<TransactionId, CompletableFuture<TransactionStatus>> request) {
-    return cluster.runCall(client, caller -> {
-      List<CompletableFuture<TransactionStatus>> responses = ids.stream().map(request).toList();
-      return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
-          .thenApply(unused -> responses.stream().map(response -> response.join().decision()).toList());
-    });
+  List<Decision> runConcurrently(
+      List<TransactionId> ids,
+      Function<TransactionId, CompletableFuture<TransactionStatus>> request) {
+    return cluster.runCall(
+        client,
+        caller -> {
+          List<CompletableFuture<TransactionStatus>> responses = ids.stream().map(request).toList();
+          return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
+              .thenApply(
+                  unused ->
+                      responses.stream().map(response -> response.join().decision()).toList());
+        });
   }
 
   /** Sends {@code messages} once to the shard's leader, and returns the responses of one second. */
@@ -106,7 +115,12 @@ abstract class CoordinatorFixture {
 
   /** Holds back the commit requests that {@code sender} sends from now on. */
   void delayCommits(ClientHost sender, Duration delay) {
-    simulator.getNetwork().setInterceptor((source, target, message) ->
-        source.equals(sender.process().getHost()) && message instanceof CommitTransaction ? delay.toNanos() : 0);
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                source.equals(sender.process().getHost()) && message instanceof CommitTransaction
+                    ? delay.toNanos()
+                    : 0);
   }
 }

@@ -1,37 +1,37 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.verdict.protocol.transaction.Decision;
-import java.time.Duration;
-import io.verdict.protocol.ErrorCode;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.verdict.protocol.transaction.KeyState;
-import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.jspecify.annotations.Nullable;
-import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
-import java.util.Set;
-import io.verdict.protocol.transaction.Shards;
-import io.verdict.testkit.simulator.Simulator;
-import io.verdict.server.wal.StorageConfig;
-import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
-
+import io.verdict.server.wal.StorageConfig;
+import io.verdict.testkit.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Competing clients and random faults, with every response checked against all earlier ones. The
@@ -41,7 +41,8 @@ class CoordinatorRandomizedTest {
   private static final int SHARD_COUNT = SimulatedControllers.SHARD_COUNT;
   private static final int STEP_COUNT = 3_000;
   private static final CoordinatorConfig CONFIG =
-      new CoordinatorConfig(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(8), 1_000, 10_000, 8 << 10);
+      new CoordinatorConfig(
+          Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(8), 1_000, 10_000, 8 << 10);
 
   private final List<ClientHost> clients = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
@@ -92,8 +93,13 @@ class CoordinatorRandomizedTest {
     new TreeSet<>(keysByTransaction.values()).forEach(this::resolveKey);
     calls.forEach(cluster::waitFor);
     assertThat(decisions.keySet()).containsAll(Set.copyOf(transactionIds));
-    assertThat(decisions.values()).anyMatch(Decision::isCommitted).anyMatch(decision -> !decision.isCommitted());
-    keyWinners.values().forEach(winner -> winner.ifPresent(id -> assertThat(decisions.get(id).isCommitted()).isTrue()));
+    assertThat(decisions.values())
+        .anyMatch(Decision::isCommitted)
+        .anyMatch(decision -> !decision.isCommitted());
+    keyWinners
+        .values()
+        .forEach(
+            winner -> winner.ifPresent(id -> assertThat(decisions.get(id).isCommitted()).isTrue()));
   }
 
   private void startRandomCall(int step) {
@@ -116,20 +122,26 @@ class CoordinatorRandomizedTest {
 
   private CompletableFuture<Void> openProducer() {
     String transactionalId = "checkout-" + random.nextInt(5);
-    return pickClient().startCall(caller -> caller.openProducer(transactionalId)).thenAccept(response -> {
-      assertThat(response.error()).isIn(ErrorCode.NONE, ErrorCode.PRODUCER_FENCED);
-      if (response.error() == ErrorCode.NONE) {
-        assertThat(issuedEpochs.add(List.of(response.producerId(), (long) response.epoch()))).isTrue();
-        latestEpochs.merge(response.producerId(), response.epoch(), Math::max);
-        sessions.add(new Session(response, new long[SHARD_COUNT]));
-      }
-    });
+    return pickClient()
+        .startCall(caller -> caller.openProducer(transactionalId))
+        .thenAccept(
+            response -> {
+              assertThat(response.error()).isIn(ErrorCode.NONE, ErrorCode.PRODUCER_FENCED);
+              if (response.error() == ErrorCode.NONE) {
+                assertThat(
+                        issuedEpochs.add(List.of(response.producerId(), (long) response.epoch())))
+                    .isTrue();
+                latestEpochs.merge(response.producerId(), response.epoch(), Math::max);
+                sessions.add(new Session(response, new long[SHARD_COUNT]));
+              }
+            });
   }
 
   private void beginTransaction(@Nullable String key) {
     Session session = pickRecent(sessions);
     int shard = key == null ? random.nextInt(SHARD_COUNT) : Shards.getKeyShard(key, SHARD_COUNT);
-    TransactionId id = CoordinatorFixture.createId(session.producer(), shard, session.nextSequences()[shard]++);
+    TransactionId id =
+        CoordinatorFixture.createId(session.producer(), shard, session.nextSequences()[shard]++);
     transactionIds.add(id);
     if (key != null) {
       keysByTransaction.put(id, key);
@@ -141,16 +153,24 @@ class CoordinatorRandomizedTest {
       committableIds.add(id);
     }
     // Only client 0 commits, so that other requests for the transaction can be pending elsewhere.
-    calls.add(clients.get(0).startCall(caller -> caller.commitTransaction(id, key)).thenAccept(this::recordDecision));
+    calls.add(
+        clients
+            .get(0)
+            .startCall(caller -> caller.commitTransaction(id, key))
+            .thenAccept(this::recordDecision));
   }
 
   private void resolveTransaction(TransactionId id) {
     if (busyIds.add(id)) {
-      calls.add(clients.get(1 + random.nextInt(2)).startCall(caller -> caller.resolveTransaction(id))
-          .thenAccept(status -> {
-            busyIds.remove(id);
-            recordDecision(status);
-          }));
+      calls.add(
+          clients
+              .get(1 + random.nextInt(2))
+              .startCall(caller -> caller.resolveTransaction(id))
+              .thenAccept(
+                  status -> {
+                    busyIds.remove(id);
+                    recordDecision(status);
+                  }));
     }
   }
 
@@ -158,33 +178,46 @@ class CoordinatorRandomizedTest {
   private void readStatus(TransactionId id) {
     if (statusReadIds.add(id)) {
       boolean decided = decisions.containsKey(id);
-      calls.add(clients.get(3).startCall(caller -> caller.getStatus(id)).thenAccept(status -> {
-        assertThat(status.error()).isEqualTo(ErrorCode.NONE);
-        if (decided || status.decision() != null) {
-          recordDecision(status);
-        }
-      }));
+      calls.add(
+          clients
+              .get(3)
+              .startCall(caller -> caller.getStatus(id))
+              .thenAccept(
+                  status -> {
+                    assertThat(status.error()).isEqualTo(ErrorCode.NONE);
+                    if (decided || status.decision() != null) {
+                      recordDecision(status);
+                    }
+                  }));
     }
   }
 
   private void resolveKey(String key) {
     long handleTimeMillis = random.nextBoolean() ? 0 : ResolveKey.NO_HANDLE;
-    calls.add(pickClient().startCall(caller -> caller.resolveKey(key, handleTimeMillis)).thenAccept(status -> recordKeyStatus(key, status)));
+    calls.add(
+        pickClient()
+            .startCall(caller -> caller.resolveKey(key, handleTimeMillis))
+            .thenAccept(status -> recordKeyStatus(key, status)));
   }
 
   private void lookupKey(String key) {
     boolean decided = keyWinners.containsKey(key);
-    calls.add(pickClient().startCall(caller -> caller.lookupKey(key)).thenAccept(status -> {
-      if (decided || status.state() != KeyState.NOT_FOUND) {
-        recordKeyStatus(key, status);
-      }
-    }));
+    calls.add(
+        pickClient()
+            .startCall(caller -> caller.lookupKey(key))
+            .thenAccept(
+                status -> {
+                  if (decided || status.state() != KeyState.NOT_FOUND) {
+                    recordKeyStatus(key, status);
+                  }
+                }));
   }
 
   private void recordDecision(TransactionStatus status) {
     TransactionId id = status.transactionId();
     assertThat(status.decision()).as("%s", status).isNotNull();
-    Decision decision = new Decision(status.decision().abortReason(), status.decision().keyWinner(), 0);
+    Decision decision =
+        new Decision(status.decision().abortReason(), status.decision().keyWinner(), 0);
     assertThat(decisions.computeIfAbsent(id, unused -> decision)).as("%s", id).isEqualTo(decision);
     String key = keysByTransaction.get(id);
     if (decision.isCommitted()) {
@@ -224,7 +257,9 @@ class CoordinatorRandomizedTest {
 
   private void healFaults() {
     cluster.simulator.getNetwork().healLinks();
-    cluster.hosts.stream().filter(host -> !host.process.isAlive()).forEach(ControllerHost::startNode);
+    cluster.hosts.stream()
+        .filter(host -> !host.process.isAlive())
+        .forEach(ControllerHost::startNode);
   }
 
   private ClientHost pickClient() {

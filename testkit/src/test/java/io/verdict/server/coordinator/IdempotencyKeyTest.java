@@ -1,22 +1,22 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
-import io.verdict.protocol.transaction.Decision;
-import java.time.Duration;
-import io.verdict.protocol.ErrorCode;
-import java.util.stream.IntStream;
-import io.verdict.protocol.transaction.KeyState;
-import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
-import java.util.List;
-import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
-import io.verdict.protocol.transaction.Shards;
-import org.junit.jupiter.api.Test;
-import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
-import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class IdempotencyKeyTest extends CoordinatorFixture {
   /** Exceeds the key lifetime by a generation, the drift margin and a log time interval. */
@@ -38,11 +38,20 @@ class IdempotencyKeyTest extends CoordinatorFixture {
 
   @Test
   void attemptsThatAreReadTogetherCommitOnce() {
-    List<TransactionStatus> responses = exchangeMessages(KEY_SHARD, TransactionStatus.class,
-        createCommit(createId(KEY_SHARD, 0), KEY), createCommit(createId(KEY_SHARD, 1), KEY), new ResolveKey(1, KEY, ResolveKey.NO_HANDLE));
+    List<TransactionStatus> responses =
+        exchangeMessages(
+            KEY_SHARD,
+            TransactionStatus.class,
+            createCommit(createId(KEY_SHARD, 0), KEY),
+            createCommit(createId(KEY_SHARD, 1), KEY),
+            new ResolveKey(1, KEY, ResolveKey.NO_HANDLE));
 
-    assertThat(responses).extracting(status -> status.decision().abortReason()).containsExactly(null, AbortReason.DUPLICATE_KEY);
-    assertThat(client.getReceived(KeyStatus.class)).extracting(KeyStatus::winner).containsExactly(createId(KEY_SHARD, 0));
+    assertThat(responses)
+        .extracting(status -> status.decision().abortReason())
+        .containsExactly(null, AbortReason.DUPLICATE_KEY);
+    assertThat(client.getReceived(KeyStatus.class))
+        .extracting(KeyStatus::winner)
+        .containsExactly(createId(KEY_SHARD, 0));
   }
 
   @Test
@@ -67,13 +76,23 @@ class IdempotencyKeyTest extends CoordinatorFixture {
 
   @Test
   void commitThatIsFencedDuringItsKeyReadLeavesTheKeyUnused() {
-    String key = IntStream.range(0, 100).mapToObj(number -> "order-" + number).filter(candidate -> Shards.getKeyShard(candidate, SHARD_COUNT) == HOME_SHARD).findFirst().orElseThrow();
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "order-" + number)
+            .filter(candidate -> Shards.getKeyShard(candidate, SHARD_COUNT) == HOME_SHARD)
+            .findFirst()
+            .orElseThrow();
     TransactionId rival = createId(openProducer("checkout-2"), HOME_SHARD, 0);
 
-    exchangeMessages(HOME_SHARD, TransactionStatus.class,
-        createCommit(createId(HOME_SHARD, 0), key), createCommit(rival, key), new CloseProducer(producer.producerId(), producer.epoch()));
+    exchangeMessages(
+        HOME_SHARD,
+        TransactionStatus.class,
+        createCommit(createId(HOME_SHARD, 0), key),
+        createCommit(rival, key),
+        new CloseProducer(producer.producerId(), producer.epoch()));
 
-    assertThat(getStatus(createId(HOME_SHARD, 0)).decision().abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(getStatus(createId(HOME_SHARD, 0)).decision().abortReason())
+        .isEqualTo(AbortReason.FENCED);
     assertThat(getStatus(rival).decision().isCommitted()).isTrue();
   }
 
@@ -125,7 +144,8 @@ class IdempotencyKeyTest extends CoordinatorFixture {
     simulator.runFor(EXPIRY_DELAY);
 
     assertThat(resolveKey(handleTimeMillis).state()).isEqualTo(KeyState.CLOSED);
-    assertThat(commitTransaction(createId(KEY_SHARD, 0), KEY).abortReason()).isEqualTo(AbortReason.KEY_CLOSED);
+    assertThat(commitTransaction(createId(KEY_SHARD, 0), KEY).abortReason())
+        .isEqualTo(AbortReason.KEY_CLOSED);
   }
 
   @Test
@@ -137,13 +157,18 @@ class IdempotencyKeyTest extends CoordinatorFixture {
   private ClientHost startDelayedCommit() {
     ClientHost sender = cluster.startClient();
     delayCommits(sender, Duration.ofSeconds(2));
-    cluster.sendMessages(sender, cluster.waitForLeader(KEY_SHARD), KEY_SHARD, createCommit(createId(KEY_SHARD, 0), KEY));
+    cluster.sendMessages(
+        sender,
+        cluster.waitForLeader(KEY_SHARD),
+        KEY_SHARD,
+        createCommit(createId(KEY_SHARD, 0), KEY));
     simulator.runFor(Duration.ofMillis(100));
     return sender;
   }
 
   private Decision waitForDecision(ClientHost sender) {
-    simulator.runUntil(() -> !sender.getReceived(TransactionStatus.class).isEmpty(), SimulatedControllers.TIMEOUT);
+    simulator.runUntil(
+        () -> !sender.getReceived(TransactionStatus.class).isEmpty(), SimulatedControllers.TIMEOUT);
     return sender.getReceived(TransactionStatus.class).get(0).decision();
   }
 

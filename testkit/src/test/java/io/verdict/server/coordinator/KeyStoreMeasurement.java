@@ -1,33 +1,34 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.nio.file.Files;
-import org.HdrHistogram.Histogram;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.Map;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
-import java.nio.file.Path;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import io.verdict.protocol.transaction.Shards;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.verdict.protocol.transaction.TransactionId;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.verdict.server.coordinator.MeasuredControllers.SHARD_COUNT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures commits, failover and rebuild with many stored keys. It runs only when selected by name;
@@ -59,7 +60,13 @@ class KeyStoreMeasurement {
       reportPhase("warm-up", startLoad(cluster, PHASE_SECONDS / 2));
       Map<String, Long> cpuNanos = getCpuNanosByThreadKind();
       reportPhase("steady", startLoad(cluster, PHASE_SECONDS));
-      getCpuNanosByThreadKind().forEach((kind, nanos) -> System.out.printf("CPU of %s threads, all nodes: %.1f us per commit%n", kind, (nanos - cpuNanos.get(kind)) / 1e3 / COMMITS_PER_SECOND / PHASE_SECONDS));
+      getCpuNanosByThreadKind()
+          .forEach(
+              (kind, nanos) ->
+                  System.out.printf(
+                      "CPU of %s threads, all nodes: %.1f us per commit%n",
+                      kind,
+                      (nanos - cpuNanos.get(kind)) / 1e3 / COMMITS_PER_SECOND / PHASE_SECONDS));
 
       int nodeId = cluster.getLeaderId(0);
       CompletableFuture<Histogram> failover = startLoad(cluster, 10);
@@ -73,7 +80,12 @@ class KeyStoreMeasurement {
       while (!cluster.isVoter(nodeId)) {
         reportPhase("rebuild", startLoad(cluster, 10));
       }
-      System.out.printf("Rebuilt in at most %d s: %d MB%n", NANOSECONDS.toSeconds(System.nanoTime() - startNanos), MeasuredControllers.measureDiskBytes(MeasuredControllers.getStoreDirectory(directory, nodeId)) / 1_000_000);
+      System.out.printf(
+          "Rebuilt in at most %d s: %d MB%n",
+          NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+          MeasuredControllers.measureDiskBytes(
+                  MeasuredControllers.getStoreDirectory(directory, nodeId))
+              / 1_000_000);
     }
   }
 
@@ -82,14 +94,27 @@ class KeyStoreMeasurement {
     Path source = MeasuredControllers.getStoreDirectory(directory, 0);
     long startNanos = System.nanoTime();
     try (RocksDbStoreFactory stores = new RocksDbStoreFactory(source, MEMORY_BYTES)) {
-      IntStream.range(0, SHARD_COUNT).mapToObj(shard -> CompletableFuture.runAsync(() -> preloadShard(stores, shard), task -> new Thread(task).start())).toList().forEach(CompletableFuture::join);
+      IntStream.range(0, SHARD_COUNT)
+          .mapToObj(
+              shard ->
+                  CompletableFuture.runAsync(
+                      () -> preloadShard(stores, shard), task -> new Thread(task).start()))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
     long diskBytes = MeasuredControllers.measureDiskBytes(source);
-    System.out.printf("Preloaded %d keys in %d s: %.1f bytes per key, write amplification %.1f%n", KEY_COUNT, NANOSECONDS.toSeconds(System.nanoTime() - startNanos), (double) diskBytes / KEY_COUNT, (double) MeasuredControllers.readProcessCounter("io", "wchar") / diskBytes);
+    System.out.printf(
+        "Preloaded %d keys in %d s: %.1f bytes per key, write amplification %.1f%n",
+        KEY_COUNT,
+        NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+        (double) diskBytes / KEY_COUNT,
+        (double) MeasuredControllers.readProcessCounter("io", "wchar") / diskBytes);
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         for (int nodeId = 1; nodeId < MeasuredControllers.NODE_COUNT; nodeId++) {
-          Path target = MeasuredControllers.getStoreDirectory(directory, nodeId).resolve(source.relativize(file));
+          Path target =
+              MeasuredControllers.getStoreDirectory(directory, nodeId)
+                  .resolve(source.relativize(file));
           if (file.toString().endsWith(".sst")) {
             Files.createLink(target, file);
           } else {
@@ -110,8 +135,13 @@ class KeyStoreMeasurement {
         String key = createKey(number);
         if (Shards.getKeyShard(key, SHARD_COUNT) == shard) {
           // The last generation is the one that the cluster, whose log time starts at 0, extends.
-          long tableId = CoordinatorConfig.DEFAULT.getKeyGenerationMillis() - GENERATION_COUNT + 1 + number * GENERATION_COUNT / KEY_COUNT;
-          TransactionId winner = new TransactionId(keyCount % PRODUCER_COUNT + 5, 1, shard, keyCount / PRODUCER_COUNT);
+          long tableId =
+              CoordinatorConfig.DEFAULT.getKeyGenerationMillis()
+                  - GENERATION_COUNT
+                  + 1
+                  + number * GENERATION_COUNT / KEY_COUNT;
+          TransactionId winner =
+              new TransactionId(keyCount % PRODUCER_COUNT + 5, 1, shard, keyCount / PRODUCER_COUNT);
           schema.putKey(tableId, key, new KeyRecord.Committed(winner, 1 + keyCount / 8, false));
           if (++keyCount % BATCH_SIZE == 0) {
             schema.completeWrites(0);
@@ -161,22 +191,34 @@ class KeyStoreMeasurement {
       String key = createKey(duplicate ? random.nextLong(KEY_COUNT) : nextKeyNumber++);
       int shard = Shards.getKeyShard(key, SHARD_COUNT);
       int number = random.nextInt(PRODUCER_COUNT);
-      TransactionId id = CoordinatorFixture.createId(producers.get(number), shard, nextSequences[number][shard]++);
-      client.commitTransaction(id, key).thenAccept(status -> {
-        assertThat(status.decision().abortReason()).isEqualTo(duplicate ? AbortReason.DUPLICATE_KEY : null);
-        latencies.recordValue(NANOSECONDS.toMicros(System.nanoTime() - intendedNanos));
-        if (latencies.getTotalCount() == commitCount) {
-          result.complete(latencies);
-        }
-      }).exceptionally(failure -> {
-        result.completeExceptionally(failure);
-        return null;
-      });
+      TransactionId id =
+          CoordinatorFixture.createId(producers.get(number), shard, nextSequences[number][shard]++);
+      client
+          .commitTransaction(id, key)
+          .thenAccept(
+              status -> {
+                assertThat(status.decision().abortReason())
+                    .isEqualTo(duplicate ? AbortReason.DUPLICATE_KEY : null);
+                latencies.recordValue(NANOSECONDS.toMicros(System.nanoTime() - intendedNanos));
+                if (latencies.getTotalCount() == commitCount) {
+                  result.complete(latencies);
+                }
+              })
+          .exceptionally(
+              failure -> {
+                result.completeExceptionally(failure);
+                return null;
+              });
     }
   }
 
-  private static void reportPhase(String name, CompletableFuture<Histogram> latencies) throws IOException {
-    System.out.printf("%s: %s, resident=%d MiB%n", name, MeasuredControllers.formatLatencies(latencies.join()), MeasuredControllers.readProcessCounter("status", "VmRSS") >> 10);
+  private static void reportPhase(String name, CompletableFuture<Histogram> latencies)
+      throws IOException {
+    System.out.printf(
+        "%s: %s, resident=%d MiB%n",
+        name,
+        MeasuredControllers.formatLatencies(latencies.join()),
+        MeasuredControllers.readProcessCounter("status", "VmRSS") >> 10);
   }
 
   private static Map<String, Long> getCpuNanosByThreadKind() {
@@ -184,7 +226,10 @@ class KeyStoreMeasurement {
     Map<String, Long> cpuNanos = new TreeMap<>();
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       if (thread.getName().startsWith("node")) {
-        cpuNanos.merge(thread.getName().replaceAll("\\d", ""), threads.getThreadCpuTime(thread.getId()), Long::sum);
+        cpuNanos.merge(
+            thread.getName().replaceAll("\\d", ""),
+            threads.getThreadCpuTime(thread.getId()),
+            Long::sum);
       }
     }
     return cpuNanos;

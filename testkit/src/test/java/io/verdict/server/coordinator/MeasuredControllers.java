@@ -1,38 +1,38 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.net.Address;
-import java.util.ArrayList;
+import com.google.common.io.MoreFiles;
 import io.verdict.protocol.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import io.verdict.server.node.ComponentConfigs;
-import io.verdict.protocol.net.EventLoop;
-import io.verdict.server.runtime.FileDisk;
-import java.nio.file.Files;
 import io.verdict.protocol.log.GroupIds;
-import org.HdrHistogram.Histogram;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeEnvironment;
 import io.verdict.server.node.NodeLoop;
-import java.nio.file.Path;
-import java.util.Random;
-import io.verdict.protocol.log.ReplicaId;
-import java.util.Set;
-import io.verdict.server.wal.StorageConfig;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.runtime.ThreadWorkerFactory;
-import java.util.TreeMap;
-import io.verdict.protocol.metadata.ClusterDescription.Controller;
-import com.google.common.io.MoreFiles;
+import io.verdict.server.wal.StorageConfig;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.slf4j.LoggerFactory;
 
 /** Three controllers and a client in this process, on real sockets, files and RocksDB. */
 final class MeasuredControllers implements AutoCloseable {
@@ -44,16 +44,25 @@ final class MeasuredControllers implements AutoCloseable {
   private final long storeMemoryBytes;
   private final List<Controller> controllers = new ArrayList<>();
   private final Map<Integer, RunningNode> nodes = new TreeMap<>();
-  private final NettyNetwork clientNetwork = new NettyNetwork("client", 1, MeasuredControllers::haltProcess);
+  private final NettyNetwork clientNetwork =
+      new NettyNetwork("client", 1, MeasuredControllers::haltProcess);
 
-  private record RunningNode(Node node, NettyNetwork network, ThreadWorkerFactory workers, RocksDbStoreFactory stores, FileDisk disk) {}
+  private record RunningNode(
+      Node node,
+      NettyNetwork network,
+      ThreadWorkerFactory workers,
+      RocksDbStoreFactory stores,
+      FileDisk disk) {}
 
   MeasuredControllers(Path directory, long storeMemoryBytes) throws IOException {
     this.directory = directory;
     this.storeMemoryBytes = storeMemoryBytes;
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        controllers.add(new Controller(nodeId, new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort())));
+        controllers.add(
+            new Controller(
+                nodeId,
+                new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort())));
       }
     }
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
@@ -61,7 +70,12 @@ final class MeasuredControllers implements AutoCloseable {
     }
     EventLoop loop = clientNetwork.getLoops().get(0);
     List<Address> addresses = controllers.stream().map(Controller::address).toList();
-    client = CompletableFuture.supplyAsync(() -> new CoordinatorClient(loop, addresses, SHARD_COUNT, ClusterClient.Role.CLIENT), loop).join();
+    client =
+        CompletableFuture.supplyAsync(
+                () ->
+                    new CoordinatorClient(loop, addresses, SHARD_COUNT, ClusterClient.Role.CLIENT),
+                loop)
+            .join();
   }
 
   static Path getStoreDirectory(Path directory, int nodeId) {
@@ -71,20 +85,51 @@ final class MeasuredControllers implements AutoCloseable {
   void startNode(int nodeId) throws IOException {
     Address address = controllers.get(nodeId).address();
     NettyNetwork network = new NettyNetwork("node" + nodeId, 1, MeasuredControllers::haltProcess);
-    ThreadWorkerFactory workers = new ThreadWorkerFactory("node" + nodeId, MeasuredControllers::haltProcess);
-    RocksDbStoreFactory stores = new RocksDbStoreFactory(getStoreDirectory(directory, nodeId), storeMemoryBytes);
+    ThreadWorkerFactory workers =
+        new ThreadWorkerFactory("node" + nodeId, MeasuredControllers::haltProcess);
+    RocksDbStoreFactory stores =
+        new RocksDbStoreFactory(getStoreDirectory(directory, nodeId), storeMemoryBytes);
     FileDisk disk = FileDisk.open(directory.resolve("node-" + nodeId));
-    NodeConfig config = new NodeConfig(nodeId, Set.of(NodeConfig.Role.CONTROLLER), controllers, address, address, null, SHARD_COUNT);
+    NodeConfig config =
+        new NodeConfig(
+            nodeId,
+            Set.of(NodeConfig.Role.CONTROLLER),
+            controllers,
+            address,
+            address,
+            null,
+            SHARD_COUNT);
     // Small segments and retention make a rebuilt replica copy the store instead of the whole log.
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     StorageConfig storage = defaults.storage();
     CoordinatorConfig coordinator = defaults.coordinator();
-    ComponentConfigs configs = new ComponentConfigs(
-        new StorageConfig(storage.walFileBytes(), storage.checkpointBytes(), storage.checkpointInterval(), storage.snapshotsPerIteration(), storage.cacheBytes(), storage.chunkBytes(), 4 << 20, storage.indexIntervalBytes(), storage.reserveBytes()),
-        defaults.raft(), defaults.controller(),
-        new CoordinatorConfig(coordinator.keyRetention(), coordinator.resolveWindow(), coordinator.producerIdleTimeout(), coordinator.maxOpenProducers(), coordinator.maxPendingRequests(), 8 << 20),
-        defaults.broker());
-    Node node = Node.startNode(config, configs, new NodeEnvironment(network, disk, workers, stores, new Random(), () -> 0));
+    ComponentConfigs configs =
+        new ComponentConfigs(
+            new StorageConfig(
+                storage.walFileBytes(),
+                storage.checkpointBytes(),
+                storage.checkpointInterval(),
+                storage.snapshotsPerIteration(),
+                storage.cacheBytes(),
+                storage.chunkBytes(),
+                4 << 20,
+                storage.indexIntervalBytes(),
+                storage.reserveBytes()),
+            defaults.raft(),
+            defaults.controller(),
+            new CoordinatorConfig(
+                coordinator.keyRetention(),
+                coordinator.resolveWindow(),
+                coordinator.producerIdleTimeout(),
+                coordinator.maxOpenProducers(),
+                coordinator.maxPendingRequests(),
+                8 << 20),
+            defaults.broker());
+    Node node =
+        Node.startNode(
+            config,
+            configs,
+            new NodeEnvironment(network, disk, workers, stores, new Random(), () -> 0));
     nodes.put(nodeId, new RunningNode(node, network, workers, stores, disk));
   }
 
@@ -107,15 +152,25 @@ final class MeasuredControllers implements AutoCloseable {
   boolean isVoter(int nodeId) {
     NodeLoop loop = nodes.get(nodeId).node().getServingLoops().join().get(0);
     ReplicaId self = new ReplicaId(nodeId, loop.context().identity().directoryId());
-    return CompletableFuture.supplyAsync(() -> loop.coordinator().getReplicas().stream().allMatch(replica -> replica.getVoters().contains(self)), loop.context().loop()).join();
+    return CompletableFuture.supplyAsync(
+            () ->
+                loop.coordinator().getReplicas().stream()
+                    .allMatch(replica -> replica.getVoters().contains(self)),
+            loop.context().loop())
+        .join();
   }
 
   int getLeaderId(int shard) {
-    return runCall(() -> CompletableFuture.completedFuture(client.getCluster().getLeaderId(GroupIds.getShardGroupId(shard))));
+    return runCall(
+        () ->
+            CompletableFuture.completedFuture(
+                client.getCluster().getLeaderId(GroupIds.getShardGroupId(shard))));
   }
 
   <T> T runCall(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.supplyAsync(call, client.getLoop()).thenCompose(future -> future).join();
+    return CompletableFuture.supplyAsync(call, client.getLoop())
+        .thenCompose(future -> future)
+        .join();
   }
 
   static long measureDiskBytes(Path path) throws IOException {
@@ -138,7 +193,13 @@ final class MeasuredControllers implements AutoCloseable {
   }
 
   static String formatLatencies(Histogram micros) {
-    return "count=%d p50=%d us p99=%d us p99.9=%d us max=%d us".formatted(micros.getTotalCount(), micros.getValueAtPercentile(50), micros.getValueAtPercentile(99), micros.getValueAtPercentile(99.9), micros.getMaxValue());
+    return "count=%d p50=%d us p99=%d us p99.9=%d us max=%d us"
+        .formatted(
+            micros.getTotalCount(),
+            micros.getValueAtPercentile(50),
+            micros.getValueAtPercentile(99),
+            micros.getValueAtPercentile(99.9),
+            micros.getMaxValue());
   }
 
   static void haltProcess(Throwable failure) {

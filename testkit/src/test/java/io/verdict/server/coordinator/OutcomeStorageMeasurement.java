@@ -1,28 +1,29 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.verdict.protocol.transaction.Decision;
-import io.verdict.protocol.net.EventLoop;
-import org.HdrHistogram.Histogram;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.verdict.protocol.netty.NettyNetwork;
-import java.nio.file.Path;
-import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.transaction.Shards;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.verdict.server.runtime.ThreadWorkerFactory;
-import io.verdict.protocol.transaction.TransactionId;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.verdict.server.coordinator.MeasuredControllers.SHARD_COUNT;
 import static io.verdict.server.coordinator.MeasuredControllers.measureHeapMebibytes;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.runtime.ThreadWorkerFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Measures outcome storage at scale. It runs only when selected by name; docs/sizing.md has the
@@ -43,34 +44,54 @@ class OutcomeStorageMeasurement {
   @Test
   void measureBillionOutcomes() throws IOException {
     try (RocksDbStoreFactory stores = new RocksDbStoreFactory(directory, MEMORY_BYTES);
-        ThreadWorkerFactory workers = new ThreadWorkerFactory("shard", MeasuredControllers::haltProcess);
+        ThreadWorkerFactory workers =
+            new ThreadWorkerFactory("shard", MeasuredControllers::haltProcess);
         NettyNetwork network = new NettyNetwork("shard", 1, MeasuredControllers::haltProcess)) {
       EventLoop loop = network.getLoops().get(0);
       ShardStore store = new ShardStore(0, loop, workers, stores, CoordinatorConfig.DEFAULT);
       ShardState state = new ShardState(0, 1, store, new byte[0]);
       long sequenceCount = OUTCOME_COUNT / PRODUCER_COUNT;
-      List<StateRecord> opens = LongStream.range(0, PRODUCER_COUNT).<StateRecord>mapToObj(producerId -> new StateRecord.OpenEpoch(producerId, null, producerId, 0, Peer.ANONYMOUS)).toList();
-      CompletableFuture.runAsync(() -> state.applyEntry(1, new StateLogEntry(0, 0, 0, opens)), loop).join();
+      List<StateRecord> opens =
+          LongStream.range(0, PRODUCER_COUNT)
+              .<StateRecord>mapToObj(
+                  producerId ->
+                      new StateRecord.OpenEpoch(producerId, null, producerId, 0, Peer.ANONYMOUS))
+              .toList();
+      CompletableFuture.runAsync(() -> state.applyEntry(1, new StateLogEntry(0, 0, 0, opens)), loop)
+          .join();
       for (int part = 0; part < 10; part++) {
         long firstSequence = sequenceCount * part / 10;
         long endSequence = sequenceCount * (part + 1) / 10;
         long startNanos = System.nanoTime();
         CompletableFuture<Void> flushed = new CompletableFuture<>();
-        loop.execute(() -> {
-          LongStream.range(firstSequence, endSequence).forEach(sequence -> applyDecisions(state, sequence));
-          store.flush(() -> flushed.complete(null));
-        });
+        loop.execute(
+            () -> {
+              LongStream.range(firstSequence, endSequence)
+                  .forEach(sequence -> applyDecisions(state, sequence));
+              store.flush(() -> flushed.complete(null));
+            });
         flushed.join();
-        System.out.printf("%d outcomes: %d ns each, heap=%d MiB, disk=%d MB%n", endSequence * PRODUCER_COUNT, (System.nanoTime() - startNanos) / ((endSequence - firstSequence) * PRODUCER_COUNT), measureHeapMebibytes(), MeasuredControllers.measureDiskBytes(directory) / 1_000_000);
+        System.out.printf(
+            "%d outcomes: %d ns each, heap=%d MiB, disk=%d MB%n",
+            endSequence * PRODUCER_COUNT,
+            (System.nanoTime() - startNanos) / ((endSequence - firstSequence) * PRODUCER_COUNT),
+            measureHeapMebibytes(),
+            MeasuredControllers.measureDiskBytes(directory) / 1_000_000);
       }
       loop.execute(() -> System.out.printf("Snapshot: %d bytes%n", state.createSnapshot().length));
 
       Histogram latencies = new Histogram(3);
       for (int count = 0; count < LOOKUP_COUNT; count++) {
-        TransactionId id = new TransactionId(random.nextInt(PRODUCER_COUNT), 0, 0, random.nextLong(sequenceCount - OutcomePage.SIZE));
+        TransactionId id =
+            new TransactionId(
+                random.nextInt(PRODUCER_COUNT),
+                0,
+                0,
+                random.nextLong(sequenceCount - OutcomePage.SIZE));
         CompletableFuture<Decision> decision = new CompletableFuture<>();
         long startNanos = System.nanoTime();
-        loop.execute(() -> store.runQuery(schema -> schema.getStoredDecision(id), decision::complete));
+        loop.execute(
+            () -> store.runQuery(schema -> schema.getStoredDecision(id), decision::complete));
         assertThat(decision.join().isCommitted()).isEqualTo(!isAborted(id));
         latencies.recordValue(NANOSECONDS.toMicros(System.nanoTime() - startNanos));
       }
@@ -82,7 +103,10 @@ class OutcomeStorageMeasurement {
     List<StateRecord> records = new ArrayList<>(PRODUCER_COUNT);
     for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
       TransactionId id = new TransactionId(producerId, 0, 0, sequence);
-      records.add(isAborted(id) ? new StateRecord.Abort(id, AbortReason.REQUESTED, null) : new StateRecord.Commit(id, null));
+      records.add(
+          isAborted(id)
+              ? new StateRecord.Abort(id, AbortReason.REQUESTED, null)
+              : new StateRecord.Commit(id, null));
     }
     // The indexes are as large as with 8 decisions per entry.
     state.applyEntry(2 + sequence * PRODUCER_COUNT / 8, new StateLogEntry(0, 0, 0, records));
@@ -100,23 +124,44 @@ class OutcomeStorageMeasurement {
       long[] producerIds = new long[PRODUCER_ID_COUNT];
       long startNanos = System.nanoTime();
       for (int first = 0; first < PRODUCER_ID_COUNT; first += CONCURRENT_PRODUCER_COUNT) {
-        IntStream numbers = IntStream.range(first, Math.min(PRODUCER_ID_COUNT, first + CONCURRENT_PRODUCER_COUNT));
-        cluster.runCall(() -> CompletableFuture.allOf(numbers.mapToObj(number ->
-            client.openProducer("job-" + number).thenCompose(producer -> {
-              producerIds[number] = producer.producerId();
-              return client.commitTransaction(createId(producer.producerId()), null);
-            }).thenAccept(status -> {
-              assertThat(status.decision().isCommitted()).isTrue();
-              client.closeProducer(producerIds[number], 0);
-            })).toArray(CompletableFuture[]::new)));
+        IntStream numbers =
+            IntStream.range(first, Math.min(PRODUCER_ID_COUNT, first + CONCURRENT_PRODUCER_COUNT));
+        cluster.runCall(
+            () ->
+                CompletableFuture.allOf(
+                    numbers
+                        .mapToObj(
+                            number ->
+                                client
+                                    .openProducer("job-" + number)
+                                    .thenCompose(
+                                        producer -> {
+                                          producerIds[number] = producer.producerId();
+                                          return client.commitTransaction(
+                                              createId(producer.producerId()), null);
+                                        })
+                                    .thenAccept(
+                                        status -> {
+                                          assertThat(status.decision().isCommitted()).isTrue();
+                                          client.closeProducer(producerIds[number], 0);
+                                        }))
+                        .toArray(CompletableFuture[]::new)));
         if ((first + CONCURRENT_PRODUCER_COUNT) % (PRODUCER_ID_COUNT / 5) == 0) {
-          System.out.printf("%d producers after %d s: heap of all nodes=%d MiB, store of one node=%d MB%n", first + CONCURRENT_PRODUCER_COUNT, NANOSECONDS.toSeconds(System.nanoTime() - startNanos), measureHeapMebibytes(), MeasuredControllers.measureDiskBytes(MeasuredControllers.getStoreDirectory(directory, 0)) / 1_000_000);
+          System.out.printf(
+              "%d producers after %d s: heap of all nodes=%d MiB, store of one node=%d MB%n",
+              first + CONCURRENT_PRODUCER_COUNT,
+              NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+              measureHeapMebibytes(),
+              MeasuredControllers.measureDiskBytes(
+                      MeasuredControllers.getStoreDirectory(directory, 0))
+                  / 1_000_000);
         }
       }
 
       Histogram latencies = new Histogram(3);
       for (int count = 0; count < LOOKUP_COUNT; count++) {
-        latencies.recordValue(measureResolutionMicros(cluster, producerIds[random.nextInt(PRODUCER_ID_COUNT)]));
+        latencies.recordValue(
+            measureResolutionMicros(cluster, producerIds[random.nextInt(PRODUCER_ID_COUNT)]));
       }
       System.out.println("Resolution over TCP: " + MeasuredControllers.formatLatencies(latencies));
 
@@ -130,7 +175,12 @@ class OutcomeStorageMeasurement {
 
   private static long measureResolutionMicros(MeasuredControllers cluster, long producerId) {
     long startNanos = System.nanoTime();
-    assertThat(cluster.runCall(() -> cluster.client.resolveTransaction(createId(producerId))).decision().isCommitted()).isTrue();
+    assertThat(
+            cluster
+                .runCall(() -> cluster.client.resolveTransaction(createId(producerId)))
+                .decision()
+                .isCommitted())
+        .isTrue();
     return NANOSECONDS.toMicros(System.nanoTime() - startNanos);
   }
 

@@ -1,26 +1,27 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.verdict.protocol.transaction.Decision;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.raft.StateMachine;
+import io.verdict.testkit.simulator.SimulatedKeyValueStores;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import io.verdict.testkit.simulator.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.verdict.testkit.simulator.SimulatedKeyValueStores;
-import io.verdict.testkit.simulator.SimulatedProcess;
-import io.verdict.testkit.simulator.Simulator;
-import io.verdict.server.raft.StateMachine;
-import org.junit.jupiter.api.Test;
-import io.verdict.protocol.transaction.TransactionId;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a shard's outcomes with a map, across snapshots, crashes and copies of the store. */
 class OutcomeStorageTest {
@@ -33,7 +34,8 @@ class OutcomeStorageTest {
 
   /** One replica's state, without Raft. */
   private final class TestReplica {
-    final SimulatedProcess process = simulator.startProcess("replica" + simulator.getRandom().nextLong(), 1);
+    final SimulatedProcess process =
+        simulator.startProcess("replica" + simulator.getRandom().nextLong(), 1);
     final EventLoop loop = process.getLoops().get(0);
     final SimulatedKeyValueStores stores;
     final ShardStore store;
@@ -70,8 +72,14 @@ class OutcomeStorageTest {
       if (epoch != null && !epoch.isStored(id.sequence())) {
         return Optional.ofNullable(epoch.getHeapDecision(id.sequence()));
       }
-      return waitForCallback(callback -> store.runQuery(
-          schema -> epoch != null ? Optional.of(schema.getStoredDecision(id)) : schema.getClosedEpochDecision(id), callback));
+      return waitForCallback(
+          callback ->
+              store.runQuery(
+                  schema ->
+                      epoch != null
+                          ? Optional.of(schema.getStoredDecision(id))
+                          : schema.getClosedEpochDecision(id),
+                  callback));
     }
   }
 
@@ -107,10 +115,13 @@ class OutcomeStorageTest {
     copy.applyEntries();
 
     for (TestReplica replica : List.of(recovered, copy)) {
-      model.forEach((id, expected) -> assertThat(replica.getDecision(id)).as("%s", id).contains(expected));
+      model.forEach(
+          (id, expected) -> assertThat(replica.getDecision(id)).as("%s", id).contains(expected));
       for (TransactionId id : skippedIds) {
         boolean open = replica.state.getOpenEpoch(id.producerId(), id.epoch()) != null;
-        assertThat(replica.getDecision(id).orElse(null)).as("%s", id).isEqualTo(open ? null : ShardState.FENCED);
+        assertThat(replica.getDecision(id).orElse(null))
+            .as("%s", id)
+            .isEqualTo(open ? null : ShardState.FENCED);
       }
     }
   }
@@ -145,12 +156,14 @@ class OutcomeStorageTest {
     for (int step = 0; step < STEP_COUNT; step++) {
       int producerId = random.nextInt(PRODUCER_COUNT);
       if (random.nextInt(5_000) == 0) {
-        appendEntry(new StateRecord.OpenEpoch(step, null, producerId, ++epochs[producerId], "User:test"));
+        appendEntry(
+            new StateRecord.OpenEpoch(step, null, producerId, ++epochs[producerId], "User:test"));
         nextSequences[producerId] = 0;
       } else if (random.nextInt(10_000) == 0) {
         nextSequences[producerId] += random.nextLong(1L << 50);
       }
-      inFlightIds.add(new TransactionId(producerId, epochs[producerId], 0, nextSequences[producerId]++));
+      inFlightIds.add(
+          new TransactionId(producerId, epochs[producerId], 0, nextSequences[producerId]++));
       if (inFlightIds.size() > 200) {
         TransactionId id = inFlightIds.remove(random.nextInt(inFlightIds.size()));
         if (id.epoch() != epochs[(int) id.producerId()] || random.nextInt(5_000) == 0) {
@@ -168,10 +181,13 @@ class OutcomeStorageTest {
     long index = entries.size() + 1;
     if (random.nextInt(20) > 0) {
       appendEntry(new StateRecord.Commit(id, null));
-      model.put(id, new Decision(null, null, id.sequence() < OutcomePage.INDEXED_COMMIT_COUNT ? index : 0));
+      model.put(
+          id,
+          new Decision(null, null, id.sequence() < OutcomePage.INDEXED_COMMIT_COUNT ? index : 0));
     } else {
       AbortReason reason = AbortReason.values()[random.nextInt(AbortReason.values().length)];
-      TransactionId winner = reason == AbortReason.DUPLICATE_KEY ? new TransactionId(9, 9, 0, index) : null;
+      TransactionId winner =
+          reason == AbortReason.DUPLICATE_KEY ? new TransactionId(9, 9, 0, index) : null;
       appendEntry(new StateRecord.Abort(id, reason, winner));
       model.put(id, new Decision(reason, winner, index));
     }
@@ -184,8 +200,10 @@ class OutcomeStorageTest {
   private static void copyStore(TestReplica source, TestReplica target) {
     for (byte[] next = new byte[0]; next != null; ) {
       byte[] cursor = next;
-      StateMachine.Chunk chunk = source.waitForCallback(callback -> source.store.readChunk(cursor, 1_000, callback));
-      target.<Boolean>waitForCallback(callback -> target.store.writeChunk(chunk.data(), () -> callback.accept(true)));
+      StateMachine.Chunk chunk =
+          source.waitForCallback(callback -> source.store.readChunk(cursor, 1_000, callback));
+      target.<Boolean>waitForCallback(
+          callback -> target.store.writeChunk(chunk.data(), () -> callback.accept(true)));
       next = chunk.nextCursor();
     }
   }

@@ -1,28 +1,29 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.AbortReason;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
-import io.verdict.protocol.cluster.ClusterClient;
-import io.verdict.protocol.transaction.Decision;
-import java.time.Duration;
-import io.verdict.protocol.ErrorCode;
-import java.util.List;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
-import java.util.stream.LongStream;
-import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
-import io.verdict.server.wal.StorageConfig;
-import org.junit.jupiter.api.Test;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
+import io.verdict.server.wal.StorageConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class ProducerFencingTest extends CoordinatorFixture {
   @Test
@@ -36,7 +37,8 @@ class ProducerFencingTest extends CoordinatorFixture {
     assertThat(successor.producerId()).isEqualTo(producer.producerId());
     assertThat(successor.epoch()).isEqualTo(producer.epoch() + 1);
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      assertThat(commitTransaction(createId(shard, 0), null).abortReason()).isEqualTo(AbortReason.FENCED);
+      assertThat(commitTransaction(createId(shard, 0), null).abortReason())
+          .isEqualTo(AbortReason.FENCED);
       assertThat(resolveTransaction(createId(shard, 1)).isCommitted()).isTrue();
       assertThat(commitTransaction(createId(successor, shard, 0), null).isCommitted()).isTrue();
     }
@@ -45,14 +47,17 @@ class ProducerFencingTest extends CoordinatorFixture {
 
   @Test
   void race5ConcurrentOpensGetDifferentEpochsAndTheLaterOneWins() {
-    List<OpenProducerResponse> responses = exchangeMessages(HOME_SHARD, OpenProducerResponse.class, createOpen(1), createOpen(2));
+    List<OpenProducerResponse> responses =
+        exchangeMessages(HOME_SHARD, OpenProducerResponse.class, createOpen(1), createOpen(2));
 
     assertThat(responses).hasSize(2);
     OpenProducerResponse loser = responses.get(0);
     OpenProducerResponse winner = responses.get(1);
     assertThat(winner.epoch()).isEqualTo(producer.epoch() + 2);
-    assertThat(loser.error() == ErrorCode.PRODUCER_FENCED || loser.epoch() == winner.epoch() - 1).isTrue();
-    TransactionId loserId = new TransactionId(winner.producerId(), winner.epoch() - 1, OTHER_SHARD, 0);
+    assertThat(loser.error() == ErrorCode.PRODUCER_FENCED || loser.epoch() == winner.epoch() - 1)
+        .isTrue();
+    TransactionId loserId =
+        new TransactionId(winner.producerId(), winner.epoch() - 1, OTHER_SHARD, 0);
     assertThat(commitTransaction(loserId, null).abortReason()).isEqualTo(AbortReason.FENCED);
     assertThat(commitTransaction(createId(winner, OTHER_SHARD, 0), null).isCommitted()).isTrue();
   }
@@ -63,35 +68,49 @@ class ProducerFencingTest extends CoordinatorFixture {
     ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
     ControllerHost homeLeader = cluster.waitForLeader(HOME_SHARD);
     List<Message> propagations = new ArrayList<>();
-    simulator.getNetwork().setInterceptor((source, target, message) -> {
-      if (message instanceof PropagateEpochs propagation && propagation.shard() == OTHER_SHARD) {
-        propagations.add(message);
-        return Duration.ofHours(1).toNanos();
-      }
-      return 0;
-    });
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) -> {
+              if (message instanceof PropagateEpochs propagation
+                  && propagation.shard() == OTHER_SHARD) {
+                propagations.add(message);
+                return Duration.ofHours(1).toNanos();
+              }
+              return 0;
+            });
     cluster.sendMessages(opener, homeLeader, HOME_SHARD, createOpen(1));
     simulator.runUntil(() -> !propagations.isEmpty(), SimulatedControllers.TIMEOUT);
-    cluster.sendMessages(broker, homeLeader, HOME_SHARD, new CheckProducer(1, producer.producerId(), producer.epoch()));
+    cluster.sendMessages(
+        broker,
+        homeLeader,
+        HOME_SHARD,
+        new CheckProducer(1, producer.producerId(), producer.epoch()));
     simulator.runFor(Duration.ofMillis(200));
     assertThat(opener.getReceived(OpenProducerResponse.class)).isEmpty();
-    assertThat(broker.getReceived(ProducerStatus.class)).extracting(ProducerStatus::error).containsExactly(ErrorCode.NO_QUORUM);
+    assertThat(broker.getReceived(ProducerStatus.class))
+        .extracting(ProducerStatus::error)
+        .containsExactly(ErrorCode.NO_QUORUM);
 
     opener.process().kill();
     homeLeader.process.losePower();
     simulator.getNetwork().setInterceptor((source, target, message) -> 0);
 
     assertThat(checkProducer(broker).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
-    assertThat(commitTransaction(createId(OTHER_SHARD, 0), null).abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(commitTransaction(createId(OTHER_SHARD, 0), null).abortReason())
+        .isEqualTo(AbortReason.FENCED);
   }
 
   @Test
   void delayedDuplicateOfAnOpenDoesNotFenceALaterOpener() {
-    OpenProducerResponse first = cluster.runCall(client, caller -> caller.openProducer(createOpen(1)));
-    assertThat(cluster.runCall(client, caller -> caller.openProducer(createOpen(1))).epoch()).isEqualTo(first.epoch());
+    OpenProducerResponse first =
+        cluster.runCall(client, caller -> caller.openProducer(createOpen(1)));
+    assertThat(cluster.runCall(client, caller -> caller.openProducer(createOpen(1))).epoch())
+        .isEqualTo(first.epoch());
     OpenProducerResponse second = openProducer(TRANSACTIONAL_ID);
 
-    assertThat(cluster.runCall(client, caller -> caller.openProducer(createOpen(1))).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
+    assertThat(cluster.runCall(client, caller -> caller.openProducer(createOpen(1))).error())
+        .isEqualTo(ErrorCode.PRODUCER_FENCED);
 
     assertThat(commitTransaction(createId(second, HOME_SHARD, 0), null).isCommitted()).isTrue();
   }
@@ -106,7 +125,8 @@ class ProducerFencingTest extends CoordinatorFixture {
 
     assertThat(checkProducer(broker).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
     assertThat(resolveTransaction(createId(OTHER_SHARD, 0)).isCommitted()).isTrue();
-    assertThat(commitTransaction(createId(OTHER_SHARD, 1), null).abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(commitTransaction(createId(OTHER_SHARD, 1), null).abortReason())
+        .isEqualTo(AbortReason.FENCED);
     assertThat(reopenProducer().epoch()).isEqualTo(producer.epoch() + 1);
     assertThat(reopenProducer().error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
   }
@@ -119,7 +139,8 @@ class ProducerFencingTest extends CoordinatorFixture {
     }
     for (int count = 0; count < 4; count++) {
       simulator.runFor(IDLE_TIMEOUT.dividedBy(2));
-      RefreshProducer refresh = new RefreshProducer(HOME_SHARD, producer.producerId(), producer.epoch());
+      RefreshProducer refresh =
+          new RefreshProducer(HOME_SHARD, producer.producerId(), producer.epoch());
       assertThat(exchangeMessages(HOME_SHARD, LogTime.class, refresh)).hasSize(1);
     }
     assertThat(commitTransaction(createId(HOME_SHARD, 0), null).isCommitted()).isTrue();
@@ -127,34 +148,52 @@ class ProducerFencingTest extends CoordinatorFixture {
 
   @Test
   void sparseSequencesCloseTheirEpochAndKeepTheirOutcomes() {
-    List<TransactionId> ids = LongStream.rangeClosed(0, TransactionManager.MAX_PARTIAL_PAGES_PER_EPOCH)
-        .mapToObj(number -> createId(OTHER_SHARD, Long.MAX_VALUE - (number << 40))).toList();
+    List<TransactionId> ids =
+        LongStream.rangeClosed(0, TransactionManager.MAX_PARTIAL_PAGES_PER_EPOCH)
+            .mapToObj(number -> createId(OTHER_SHARD, Long.MAX_VALUE - (number << 40)))
+            .toList();
 
-    assertThat(runConcurrently(ids, id -> client.client().commitTransaction(id, null))).allMatch(Decision::isCommitted);
+    assertThat(runConcurrently(ids, id -> client.client().commitTransaction(id, null)))
+        .allMatch(Decision::isCommitted);
 
-    assertThat(commitTransaction(createId(OTHER_SHARD, 0), null).abortReason()).isEqualTo(AbortReason.FENCED);
-    assertThat(runConcurrently(ids, client.client()::resolveTransaction)).allMatch(Decision::isCommitted);
-    assertThat(commitTransaction(createId(reopenProducer(), OTHER_SHARD, 0), null).isCommitted()).isTrue();
+    assertThat(commitTransaction(createId(OTHER_SHARD, 0), null).abortReason())
+        .isEqualTo(AbortReason.FENCED);
+    assertThat(runConcurrently(ids, client.client()::resolveTransaction))
+        .allMatch(Decision::isCommitted);
+    assertThat(commitTransaction(createId(reopenProducer(), OTHER_SHARD, 0), null).isCommitted())
+        .isTrue();
   }
 
   @Test
   void onlyTheOpeningPrincipalCommitsOrCloses() {
     ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
-    producer = cluster.runCall(broker, caller -> caller.openProducer(new OpenProducer(1, 0, null, -1, -1, "User:alice")));
+    producer =
+        cluster.runCall(
+            broker,
+            caller -> caller.openProducer(new OpenProducer(1, 0, null, -1, -1, "User:alice")));
     TransactionId id = createId(1, 0);
 
     exchangeMessages(0, Message.class, new CloseProducer(producer.producerId(), producer.epoch()));
 
-    assertThat(cluster.runCall(client, caller -> caller.commitTransaction(id, null)).error()).isEqualTo(ErrorCode.NOT_AUTHORIZED);
+    assertThat(cluster.runCall(client, caller -> caller.commitTransaction(id, null)).error())
+        .isEqualTo(ErrorCode.NOT_AUTHORIZED);
     assertThat(checkProducer(broker).principal()).isEqualTo("User:alice");
-    assertThat(cluster.runCall(broker, caller -> caller.commitTransaction(id, null)).decision().isCommitted()).isTrue();
+    assertThat(
+            cluster
+                .runCall(broker, caller -> caller.commitTransaction(id, null))
+                .decision()
+                .isCommitted())
+        .isTrue();
   }
 
   @Test
   void producerLimitRefusesNewProducersButNotReplacements() {
-    startCluster(StorageConfig.TINY, new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20));
+    startCluster(
+        StorageConfig.TINY,
+        new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20));
 
-    assertThat(cluster.runCall(client, caller -> caller.openProducer("checkout-2")).error()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    assertThat(cluster.runCall(client, caller -> caller.openProducer("checkout-2")).error())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     assertThat(openProducer(TRANSACTIONAL_ID).epoch()).isEqualTo(producer.epoch() + 1);
   }
 
@@ -163,10 +202,13 @@ class ProducerFencingTest extends CoordinatorFixture {
   }
 
   private OpenProducerResponse reopenProducer() {
-    return cluster.runCall(client, caller -> caller.reopenProducer(TRANSACTIONAL_ID, producer.producerId(), producer.epoch()));
+    return cluster.runCall(
+        client,
+        caller -> caller.reopenProducer(TRANSACTIONAL_ID, producer.producerId(), producer.epoch()));
   }
 
   private ProducerStatus checkProducer(ClientHost broker) {
-    return cluster.runCall(broker, caller -> caller.checkProducer(producer.producerId(), producer.epoch()));
+    return cluster.runCall(
+        broker, caller -> caller.checkProducer(producer.producerId(), producer.epoch()));
   }
 }

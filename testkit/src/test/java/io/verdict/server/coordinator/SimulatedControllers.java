@@ -1,33 +1,33 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.net.Address;
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.verdict.protocol.cluster.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import io.verdict.server.node.ComponentConfigs;
-import io.verdict.protocol.net.Connection;
-import java.time.Duration;
-import io.verdict.protocol.net.EventLoop;
-import java.util.function.Function;
 import io.verdict.protocol.log.GroupIds;
-import java.io.IOException;
-import java.util.List;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeEnvironment;
-import io.verdict.protocol.net.NodeIdentity;
-import org.jspecify.annotations.Nullable;
 import io.verdict.server.raft.Replica;
-import java.util.Set;
+import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
-import io.verdict.server.wal.StorageConfig;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Three complete controller nodes in the simulator, with no brokers. */
 final class SimulatedControllers {
@@ -60,9 +60,22 @@ final class SimulatedControllers {
     void startNode() {
       process = simulator.startProcess(getName(), 2);
       process.attachDisk(disk);
-      NodeConfig config = new NodeConfig(controller.nodeId(), Set.of(NodeConfig.Role.CONTROLLER), controllers, controller.address(), controller.address(), null, SHARD_COUNT);
+      NodeConfig config =
+          new NodeConfig(
+              controller.nodeId(),
+              Set.of(NodeConfig.Role.CONTROLLER),
+              controllers,
+              controller.address(),
+              controller.address(),
+              null,
+              SHARD_COUNT);
       try {
-        node = Node.startNode(config, configs, new NodeEnvironment(process, disk, process, stores, simulator.getRandom(), () -> 0));
+        node =
+            Node.startNode(
+                config,
+                configs,
+                new NodeEnvironment(
+                    process, disk, process, stores, simulator.getRandom(), () -> 0));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -103,7 +116,9 @@ final class SimulatedControllers {
   SimulatedControllers(long seed, StorageConfig storage, CoordinatorConfig config) {
     simulator = new Simulator(seed);
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
-    configs = new ComponentConfigs(storage, defaults.raft(), defaults.controller(), config, defaults.broker());
+    configs =
+        new ComponentConfigs(
+            storage, defaults.raft(), defaults.controller(), config, defaults.broker());
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       controllers.add(new Controller(nodeId, new Address("controller" + nodeId, 9092)));
       hosts.add(new ControllerHost(controllers.get(nodeId)));
@@ -120,11 +135,16 @@ final class SimulatedControllers {
     SimulatedProcess process = simulator.startProcess("client" + clientCount++, 1);
     EventLoop loop = process.getLoops().get(0);
     if (role == ClusterClient.Role.NODE) {
-      NodeIdentity identity = waitFor(hosts.get(0).node.getServingLoops()).get(0).context().identity();
-      process.setLocalIdentity(new NodeIdentity(identity.clusterId(), NODE_COUNT + clientCount, 1, 1));
+      NodeIdentity identity =
+          waitFor(hosts.get(0).node.getServingLoops()).get(0).context().identity();
+      process.setLocalIdentity(
+          new NodeIdentity(identity.clusterId(), NODE_COUNT + clientCount, 1, 1));
     }
     List<Address> addresses = controllers.stream().map(Controller::address).toList();
-    CoordinatorClient client = waitFor(CompletableFuture.supplyAsync(() -> new CoordinatorClient(loop, addresses, SHARD_COUNT, role), loop));
+    CoordinatorClient client =
+        waitFor(
+            CompletableFuture.supplyAsync(
+                () -> new CoordinatorClient(loop, addresses, SHARD_COUNT, role), loop));
     List<Message> received = new ArrayList<>();
     client.setMessageListener(received::add);
     return new ClientHost(process, client, received);
@@ -133,10 +153,13 @@ final class SimulatedControllers {
   /** Sends {@code messages} once, in one iteration, to a shard's replica on {@code target}. */
   void sendMessages(ClientHost source, ControllerHost target, int shard, Message... messages) {
     EventLoop loop = source.client().getLoop();
-    loop.execute(() -> {
-      Connection connection = loop.connect(target.controller.address(), GroupIds.getShardGroupId(shard), source.client());
-      Arrays.stream(messages).forEach(connection::send);
-    });
+    loop.execute(
+        () -> {
+          Connection connection =
+              loop.connect(
+                  target.controller.address(), GroupIds.getShardGroupId(shard), source.client());
+          Arrays.stream(messages).forEach(connection::send);
+        });
   }
 
   <T> T runCall(ClientHost host, Function<CoordinatorClient, CompletableFuture<T>> action) {
@@ -149,12 +172,14 @@ final class SimulatedControllers {
   }
 
   ControllerHost waitForLeader(int shard) {
-    simulator.runUntil(() -> hosts.stream().filter(host -> host.isLeader(shard)).count() == 1, TIMEOUT);
+    simulator.runUntil(
+        () -> hosts.stream().filter(host -> host.isLeader(shard)).count() == 1, TIMEOUT);
     return hosts.stream().filter(host -> host.isLeader(shard)).findAny().orElseThrow();
   }
 
   void isolateFromControllers(ControllerHost isolated) {
-    List<String> others = hosts.stream().filter(host -> !host.equals(isolated)).map(ControllerHost::getName).toList();
+    List<String> others =
+        hosts.stream().filter(host -> !host.equals(isolated)).map(ControllerHost::getName).toList();
     simulator.getNetwork().partitionHosts(List.of(isolated.getName()), others);
   }
 
