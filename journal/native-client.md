@@ -53,3 +53,11 @@ output byte for byte.
   case-sensitive. Found by the encoder test.
 - Batches were closed after passing their target size, so a small record followed by a large one
   could exceed the topic's `max.message.bytes`. Found in review.
+
+## Measurement
+
+One producer with 900 keyed three-record checkouts (896 value bytes) in flight, against 3
+controllers and 3 brokers on a shared, loaded 32-core machine with JDK 17: 22, 18 and 16 µs of CPU
+per checkout in three successive runs of 100,000, counting the calling thread and the event loop,
+and 5.4 KB allocated. The records are copied twice before the transport (serialized body, then
+batch). The first copy lets the application reuse its arrays, as it can with Kafka's producer.
