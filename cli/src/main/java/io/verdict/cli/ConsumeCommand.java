@@ -131,7 +131,7 @@ final class ConsumeCommand implements Callable<Integer> {
         }
       }
       // A closed pipe shows only as an error flag.
-      if (output.command.commandLine().getOut().checkError()) {
+      if (System.out.checkError()) {
         return;
       }
       if (!records.nextOffsets().isEmpty()) {

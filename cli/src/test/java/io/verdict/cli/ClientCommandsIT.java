@@ -102,14 +102,18 @@ class ClientCommandsIT {
   @Test
   void consumesCommittedRecordsOnly() throws IOException {
     runJson(ExitCode.SUCCESS, "topic create audit --partitions 2");
-    assertThat(runCommand("consume audit --from-beginning --exit-at-end")).isEqualTo(new CommandResult(ExitCode.SUCCESS, "", ""));
+    assertThat(runCommand("consume audit --from-beginning --exit-at-end"))
+        .isEqualTo(new CommandResult(ExitCode.SUCCESS, "", ""));
     runJson(ExitCode.SUCCESS, "txn commit --key audit --record audit:k:a:b --record audit:k:c");
     runJson(ExitCode.SUCCESS, "txn commit --key audit --record audit:k:duplicate");
 
     await()
         .untilAsserted(
             () ->
-                assertThat(runCommand("consume audit --from-beginning --exit-at-end --print-key").output().lines())
+                assertThat(
+                        runCommand("consume audit --from-beginning --exit-at-end --print-key")
+                            .output()
+                            .lines())
                     .containsExactly("k\ta:b", "k\tc"));
     JsonNode first = runJson(ExitCode.SUCCESS, "consume audit --from-beginning --max-messages 1");
     assertThat(first.get("value").asText()).isEqualTo("a:b");
