@@ -28,4 +28,6 @@ public interface ClusterMetadata {
 
   /** Returns the next partition group id. A lower id without a partition was deleted. */
   int getNextGroupId();
+
+  AccessMetadata getAccess();
 }

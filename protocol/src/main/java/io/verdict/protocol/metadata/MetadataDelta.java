@@ -3,6 +3,9 @@ package io.verdict.protocol.metadata;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.ScramUser;
+import io.verdict.protocol.security.ScramVerifier;
 import java.util.List;
 import java.util.UUID;
 
@@ -51,4 +54,23 @@ public record MetadataDelta(List<Change> changes) {
   /** Starts or ends a rebalance. */
   @Tag(8)
   public record SetRebalancing(boolean rebalancing) implements Change {}
+
+  /** A change to {@link AccessMetadata}. It is never sent to clients. */
+  public sealed interface AccessChange extends Change {}
+
+  /** Adds the ACLs that are absent. */
+  @Tag(20)
+  public record AddAcls(List<Acl> acls) implements AccessChange {}
+
+  /** Removes the ACLs that are present. */
+  @Tag(21)
+  public record RemoveAcls(List<Acl> acls) implements AccessChange {}
+
+  /** Creates a SCRAM user or replaces its password. */
+  @Tag(22)
+  public record SetVerifier(ScramVerifier verifier) implements AccessChange {}
+
+  /** Deletes a SCRAM user. */
+  @Tag(23)
+  public record RemoveVerifier(ScramUser user) implements AccessChange {}
 }

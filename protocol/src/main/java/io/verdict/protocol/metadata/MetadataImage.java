@@ -39,6 +39,7 @@ public final class MetadataImage implements ClusterMetadata {
   private final Int2ObjectHashMap<BrokerMetadata> brokers = new Int2ObjectHashMap<>();
   private final Map<String, TopicMetadata> topicsByName = new TreeMap<>();
   private final Map<UUID, TopicMetadata> topicsById = new HashMap<>();
+  private final AccessMetadata access = new AccessMetadata();
   private Int2ObjectHashMap<PartitionMetadata> partitions = createPartitionMap();
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
@@ -67,6 +68,7 @@ public final class MetadataImage implements ClusterMetadata {
     Int2ObjectHashMap<PartitionMetadata> previous = partitions;
     partitions = createPartitionMap();
     brokers.clear();
+    access.clear();
     topicsByName.clear();
     topicsById.clear();
     Update update = applyDelta(newVersion, snapshot);
@@ -109,6 +111,7 @@ public final class MetadataImage implements ClusterMetadata {
       }
     }
     changes.addAll(values.toChanges());
+    access.appendSnapshot(changes);
     return new MetadataDelta(changes);
   }
 
@@ -125,6 +128,8 @@ public final class MetadataImage implements ClusterMetadata {
       setReplicas(set, changed);
     } else if (change instanceof SetLeader set) {
       setLeader(set, changed, rerouted);
+    } else if (change instanceof MetadataDelta.AccessChange accessChange) {
+      access.applyChange(accessChange);
     } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
@@ -275,5 +280,10 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public boolean isRebalancing() {
     return rebalancing;
+  }
+
+  @Override
+  public AccessMetadata getAccess() {
+    return access;
   }
 }

@@ -3,6 +3,7 @@ package io.verdict.server.kafka;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
+import io.verdict.server.security.Authorizer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,10 @@ public final class KafkaConnection {
 
   public void setPrincipal(String principal) {
     this.principal = principal;
+  }
+
+  public Authorizer getAuthorizer() {
+    return loop.getContext().authorizer();
   }
 
   public String getClientHost() {

@@ -1,6 +1,8 @@
 package io.verdict.server.kafka;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -25,6 +27,13 @@ public final class KafkaRequest {
 
   public KafkaConnection getConnection() {
     return connection;
+  }
+
+  /** Returns whether the client may perform {@code operation} on a resource. */
+  public boolean isAllowed(Operation operation, ResourceType type, String resourceName) {
+    return connection
+        .getAuthorizer()
+        .isAllowed(connection.getPrincipal(), operation, type, resourceName);
   }
 
   public RequestHeader getHeader() {

@@ -36,6 +36,7 @@ public final class ServerProcess {
   /** Starts the node; a relative {@code data.dir} is resolved against {@code baseDirectory}. */
   public ServerProcess(Settings settings, Path baseDirectory) throws IOException {
     NodeConfig config = NodeConfig.parseSettings(settings);
+    SecuritySettings.checkListener(settings, config.listener());
     int loopCount = getLoopCount(settings);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);

@@ -12,6 +12,9 @@ public enum Setting {
       null, "The data directory, relative to the configuration file. It is created if absent."),
   LISTENER("127.0.0.1:9092", "The address for nodes, native clients and Kafka clients."),
   ADVERTISED_LISTENER("", "The address by which others reach this node. Empty means `listener`."),
+  ALLOW_UNAUTHENTICATED(
+      "false",
+      "Permits a `listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
   EVENT_LOOP_COUNT("0", "The number of event loops. 0 means half the processors, at most 8."),
   STATE_SHARD_COUNT("5", "The number of state-log shards. Read only when the cluster is founded.");

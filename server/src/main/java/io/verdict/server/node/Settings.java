@@ -54,6 +54,17 @@ public final class Settings {
     }
   }
 
+  public boolean getBoolean(Setting setting) {
+    return parseValue(
+        setting,
+        text -> {
+          if (!text.matches("(?i)true|false")) {
+            throw new IllegalArgumentException("expected true or false");
+          }
+          return Boolean.parseBoolean(text);
+        });
+  }
+
   public int getInteger(Setting setting, int minimum, int maximum) {
     return parseValue(setting, text -> parseInteger(text, minimum, maximum));
   }

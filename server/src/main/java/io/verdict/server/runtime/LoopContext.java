@@ -4,6 +4,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.server.security.Authorizer;
 
 /** What every component on one event loop of a serving node is given. */
 public record LoopContext(
@@ -12,7 +13,19 @@ public record LoopContext(
     int loopIndex,
     int loopCount,
     MessageDispatcher dispatcher,
-    ClusterView cluster) {
+    ClusterView cluster,
+    Authorizer authorizer) {
+  /** Creates the context of a node that does not authenticate its clients. */
+  public LoopContext(
+      NodeIdentity identity,
+      EventLoop loop,
+      int loopIndex,
+      int loopCount,
+      MessageDispatcher dispatcher,
+      ClusterView cluster) {
+    this(identity, loop, loopIndex, loopCount, dispatcher, cluster, Authorizer.UNRESTRICTED);
+  }
+
   public boolean ownsGroup(int groupId) {
     return GroupIds.getLoopIndex(groupId, loopCount) == loopIndex;
   }
