@@ -1,6 +1,8 @@
 package io.verdict.cli;
 
 import com.google.common.base.Throwables;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,7 @@ public final class Verdict {
     return new CommandLine(new Verdict())
         // An argument such as a record or a key may begin with '@'.
         .setExpandAtFiles(false)
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(Verdict::reportFailure);
   }
