@@ -64,6 +64,19 @@ Pausing a whole producer after a refusal would record the fewest events. But a r
 that one partition has no quorum, and then the pause delays every healthy checkout behind it. So each
 checkout backs off by itself, from 10 ms to 250 ms, and that wait is part of its latency.
 
+## The load processes' garbage collector
+
+The parallel collector was chosen first, for its low CPU cost. In an overloaded run with 270,000
+pending checkouts it paused for 1.6 s, and the check reported 32 commit calls that returned after
+more than 10 s. One run of each collector at 20,000 txn/s (JDK 17, load average 36 on 32 cores, so
+latencies were not comparable):
+
+| Collector | Pauses in 40 s | Longest | Load CPU per checkout |
+|---|---|---|---|
+| Parallel, 4 threads | 878 ms | 135 ms | 171 µs |
+| G1, 10 ms goal | 457 ms | 24 ms | 226 µs |
+| ZGC (**chosen**) | 0.3 ms | 0.04 ms | 188 µs |
+
 ## Evidence that the check can fail
 
 `HistoryCheckerTest` appends each of 48 corruptions to a valid history and expects exactly the named

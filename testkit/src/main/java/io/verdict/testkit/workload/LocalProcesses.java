@@ -65,9 +65,8 @@ final class LocalProcesses implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     if (javaOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      // Few objects survive, so a few collector threads give short pauses at the least CPU time.
-      int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
-      command.addAll(List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=" + threadCount));
+      // A pause of the load process would count as latency of the cluster.
+      command.add("-XX:+UseZGC");
     }
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.addAll(javaOptions);
