@@ -191,6 +191,29 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage, NodeOnly {}
 
   /**
+   * Asks a home shard about the latest epoch of {@code transactionalId}, or if that is null about
+   * all its transactional ids with an open epoch.
+   */
+  @Tag(21)
+  record DescribeProducers(long requestId, int shard, @Nullable String transactionalId)
+      implements CoordinatorMessage {}
+
+  /** Answers {@link DescribeProducers}. An unknown transactional id is left out. */
+  @Tag(22)
+  record ProducerDescriptions(long requestId, ErrorCode error, List<ProducerDescription> producers)
+      implements CoordinatorMessage {}
+
+  /**
+   * The latest epoch of a transactional id.
+   *
+   * @param latestTransaction the epoch's last transaction on its home shard that is decided, or
+   *     about which a partition has inquired. Its sequence is -1 if there is none
+   * @param decision null if that transaction is open, or if there is none
+   */
+  record ProducerDescription(
+      String transactionalId, TransactionId latestTransaction, @Nullable Decision decision) {}
+
+  /**
    * Opens an epoch, which closes the producer's earlier one, or only closes an epoch.
    *
    * @param principal the owner of the opened epoch, or null to close the epoch

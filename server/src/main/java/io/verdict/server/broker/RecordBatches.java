@@ -41,8 +41,18 @@ public final class RecordBatches {
     return ByteBuffer.wrap(batch).getInt(RECORD_COUNT);
   }
 
-  static boolean isTransactional(byte[] batch) {
-    return (ByteBuffer.wrap(batch).getShort(ATTRIBUTES) & TRANSACTIONAL_FLAG) != 0;
+  public static long getProducerId(byte[] batch) {
+    return ByteBuffer.wrap(batch).getLong(PRODUCER_ID);
+  }
+
+  public static short getProducerEpoch(byte[] batch) {
+    return ByteBuffer.wrap(batch).getShort(PRODUCER_EPOCH);
+  }
+
+  /** Returns whether {@code batch} has a whole header with the transactional flag. */
+  public static boolean isTransactional(byte[] batch) {
+    return batch.length >= RECORDS
+        && (ByteBuffer.wrap(batch).getShort(ATTRIBUTES) & TRANSACTIONAL_FLAG) != 0;
   }
 
   /**

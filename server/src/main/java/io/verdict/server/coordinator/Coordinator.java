@@ -10,6 +10,7 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
@@ -167,6 +168,14 @@ public final class Coordinator {
                 Shards.getHomeShard(message.producerId(), shardCount),
                 leader -> leader.producers().closeProducer(connection, message)));
     dispatcher.register(RefreshProducer.class, this::refreshProducer);
+    dispatcher.register(
+        DescribeProducers.class,
+        (connection, message) ->
+            routeToLeader(
+                message.shard() >= 0 && message.shard() < shardCount,
+                message.shard(),
+                leader -> leader.directory().describeProducers(connection, message),
+                error -> connection.send(ProducerDirectory.createRefusal(message, error))));
   }
 
   private boolean isValidOpen(OpenProducer message) {

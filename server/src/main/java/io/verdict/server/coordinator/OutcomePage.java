@@ -71,6 +71,11 @@ final class OutcomePage {
     }
   }
 
+  /** Returns the highest decided sequence; a page has at least one. */
+  long getLastSequence() {
+    return pageNumber * SIZE + decided.length() - 1;
+  }
+
   boolean isFull() {
     return decidedCount == SIZE;
   }

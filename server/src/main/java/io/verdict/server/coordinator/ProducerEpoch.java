@@ -111,6 +111,16 @@ final class ProducerEpoch {
     return page.createImage();
   }
 
+  /** Returns the highest decided sequence, or -1. */
+  long getLastSequence() {
+    long lastSequence =
+        storedPages.isEmpty() ? -1 : storedPages.span().upperEndpoint() * OutcomePage.SIZE - 1;
+    for (OutcomePage page : partialPages.values()) {
+      lastSequence = Math.max(lastSequence, page.getLastSequence());
+    }
+    return lastSequence;
+  }
+
   int getPartialPageCount() {
     return partialPages.size();
   }

@@ -10,7 +10,8 @@ record ShardLeader(
     KeyManager keys,
     ProducerManager producers,
     EpochPropagator propagator,
-    EpochEvictor evictor) {
+    EpochEvictor evictor,
+    ProducerDirectory directory) {
 
   static ShardLeader startTerm(
       LoopContext context,
@@ -21,13 +22,16 @@ record ShardLeader(
     LeaderLog log = new LeaderLog(replica, context.loop(), config, state.getLogTimeMillis());
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
+    TransactionManager transactions =
+        new TransactionManager(state, store, log, keys, context.cluster(), config);
     return new ShardLeader(
         log,
-        new TransactionManager(state, store, log, keys, context.cluster(), config),
+        transactions,
         keys,
         new ProducerManager(state, store, log, propagator, config),
         propagator,
-        new EpochEvictor(state, log, context.cluster(), context.loop(), config));
+        new EpochEvictor(state, log, context.cluster(), context.loop(), config),
+        new ProducerDirectory(state, store, log, transactions));
   }
 
   void onEntryApplied(long index) {

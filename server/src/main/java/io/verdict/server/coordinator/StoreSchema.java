@@ -40,6 +40,7 @@ final class StoreSchema {
   private static final byte CLOSED_EPOCH = 3;
   private static final byte OPEN_REQUEST = 4;
   private static final byte NAMED_EPOCH = 5;
+  private static final byte TRANSACTIONAL_ID = 6;
 
   private static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
   private static final VersionedCodec<OutcomePage.Image> PAGE_CODEC =
@@ -92,6 +93,8 @@ final class StoreSchema {
       // The complement sorts the latest epoch first.
       ByteBuffer key = createDigestKey(NAMED_EPOCH, transactionalId, Integer.BYTES);
       bufferWrite(PERMANENT_TABLE_ID, key.putInt(~open.epoch()).array(), value);
+      bufferWrite(
+          PERMANENT_TABLE_ID, createNameKey(open.producerId()), transactionalId.getBytes(UTF_8));
     }
   }
 
@@ -198,6 +201,11 @@ final class StoreSchema {
     return null;
   }
 
+  @Nullable String getTransactionalId(long producerId) throws IOException {
+    byte[] value = getPermanentValue(createNameKey(producerId));
+    return value == null ? null : new String(value, UTF_8);
+  }
+
   void clearReadCache() {
     cachedPages.clear();
     cachedEpochs.clear();
@@ -247,6 +255,10 @@ final class StoreSchema {
         .putLong(producerId)
         .putInt(epoch)
         .array();
+  }
+
+  private static byte[] createNameKey(long producerId) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(TRANSACTIONAL_ID).putLong(producerId).array();
   }
 
   private static byte[] createRequestKey(@Nullable String transactionalId, long requestId) {

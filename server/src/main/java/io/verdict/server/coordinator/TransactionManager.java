@@ -80,6 +80,11 @@ final class TransactionManager {
     handleRequest(request, false);
   }
 
+  /** Returns whether a request or an inquiry shows that an undecided transaction has begun. */
+  boolean isKnownOpen(TransactionId id) {
+    return pendingDecisions.containsKey(id) || inquirers.containsKey(id);
+  }
+
   /** Handles a request; only if {@code confirmed} does the absence of a decision prove anything. */
   private void handleRequest(TransactionRequest request, boolean confirmed) {
     TransactionId id = request.id();

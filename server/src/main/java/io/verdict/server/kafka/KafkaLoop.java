@@ -4,6 +4,7 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.runtime.LoopContext;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaLoop {
   final KafkaNode node;
   final PartitionWatcher watcher;
+  final ShardClient shards;
 
   private final LoopContext context;
   private final @Nullable Broker broker;
@@ -29,6 +32,8 @@ public final class KafkaLoop {
 
   /** The tasks of this iteration, by target loop. */
   private final List<List<Consumer<KafkaLoop>>> outboxes = new ArrayList<>();
+
+  private ToIntFunction<String> groupCoordinatorLocator = groupId -> NodeIdentity.NO_NODE;
 
   record Api(ApiKeys key, short minVersion, short maxVersion, ApiHandler<ApiMessage> handler) {}
 
@@ -40,6 +45,7 @@ public final class KafkaLoop {
       outboxes.add(new ArrayList<>());
     }
     this.watcher = new PartitionWatcher(this);
+    this.shards = new ShardClient(context);
   }
 
   /** Serves and advertises the versions from {@code minVersion} to {@code maxVersion}. */
@@ -53,6 +59,15 @@ public final class KafkaLoop {
         "The codec lacks versions of %s",
         apiKey);
     InvariantViolation.check(apis.put(apiKey, api) == null, "Two handlers for %s", apiKey);
+  }
+
+  /** Sets the function from a consumer group's id to its coordinator's node id, or -1. */
+  public void setGroupCoordinatorLocator(ToIntFunction<String> locator) {
+    groupCoordinatorLocator = locator;
+  }
+
+  int findGroupCoordinator(String consumerGroupId) {
+    return groupCoordinatorLocator.applyAsInt(consumerGroupId);
   }
 
   public LoopContext getContext() {

@@ -38,6 +38,10 @@ public final class KafkaNode {
     loop.registerHandler(ApiKeys.LIST_OFFSETS, 1, 6, new ListOffsetsHandler(loop));
     loop.registerHandler(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(loop));
+    loop.registerHandler(ApiKeys.PRODUCE, 3, 13, new ProduceHandler(loop));
+    loop.registerHandler(ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(loop));
+    loop.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, new InitProducerIdHandler(loop));
+    loop.registerHandler(ApiKeys.END_TXN, 5, 5, new EndTxnHandler(loop));
     loops.set(context.loopIndex(), loop);
     startedLoopCount.incrementAndGet();
     return loop;

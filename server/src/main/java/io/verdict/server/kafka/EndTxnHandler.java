@@ -1,0 +1,138 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.Broker;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits or aborts a Kafka producer's transaction with one state-log record. The response depends
+ * only on the log, so a retry on any broker, even after fencing, gets the logged outcome.
+ */
+final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
+  /** Kafka's epoch has 15 bits, so the transaction with this one is followed by a new epoch. */
+  private static final short LAST_KAFKA_EPOCH = Short.MAX_VALUE - 1;
+
+  private final KafkaLoop loop;
+
+  EndTxnHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, EndTxnRequestData data) {
+    Broker broker = loop.getBroker();
+    int shardCount = loop.shards.getShardCount();
+    TransactionId id =
+        KafkaProducerId.decodeId(data.producerId())
+            .toTransactionId(data.producerEpoch(), shardCount);
+    if (broker == null) {
+      sendError(request, Errors.NOT_COORDINATOR);
+    } else if (!Limits.isValidKey(data.transactionalId())
+        || id.shard() != Shards.getHomeShard(data.transactionalId(), shardCount)) {
+      sendError(request, Errors.INVALID_PRODUCER_ID_MAPPING);
+    } else {
+      broker
+          .getWriteHandler()
+          .checkTransaction(
+              id,
+              request.getConnection().getPrincipal(),
+              error -> decideTransaction(request, data, id, error));
+    }
+  }
+
+  private void decideTransaction(
+      KafkaRequest request, EndTxnRequestData data, TransactionId id, ErrorCode checkResult) {
+    // A fenced epoch can commit nothing more, but this transaction may have committed before.
+    if (checkResult == ErrorCode.NONE || checkResult == ErrorCode.PRODUCER_FENCED) {
+      loop.shards.decideTransaction(
+          id, data.committed(), status -> handleStatus(request, data, status));
+    } else {
+      sendError(request, convertError(checkResult));
+    }
+  }
+
+  private void handleStatus(
+      KafkaRequest request, EndTxnRequestData data, @Nullable TransactionStatus status) {
+    Decision decision = status == null ? null : status.decision();
+    if (decision == null) {
+      sendError(request, convertError(status == null ? ErrorCode.TIMED_OUT : status.error()));
+    } else if (decision.isCommitted() && !data.committed()) {
+      sendError(request, Errors.INVALID_TXN_STATE);
+    } else if (decision.abortReason() == AbortReason.FENCED) {
+      reopenClosedEpoch(request, data);
+    } else if (!decision.isCommitted() && data.committed()) {
+      sendError(request, Errors.TRANSACTION_ABORTABLE);
+    } else if (data.producerEpoch() < LAST_KAFKA_EPOCH) {
+      sendNextEpoch(request, data.producerId(), data.producerEpoch() + 1);
+    } else {
+      rollOverEpoch(request, data);
+    }
+  }
+
+  /** If no other instance has replaced the producer, its epoch was only closed as idle. */
+  private void reopenClosedEpoch(KafkaRequest request, EndTxnRequestData data) {
+    openSuccessor(
+        request,
+        data,
+        (error, producerId) -> {
+          if (error != Errors.NONE) {
+            sendError(request, error);
+          } else if (data.committed()) {
+            // The client now aborts, which gets the same successor.
+            sendError(request, Errors.TRANSACTION_ABORTABLE);
+          } else {
+            sendNextEpoch(request, producerId, 0);
+          }
+        });
+  }
+
+  private void rollOverEpoch(KafkaRequest request, EndTxnRequestData data) {
+    openSuccessor(
+        request,
+        data,
+        (error, producerId) -> {
+          if (error == Errors.NONE) {
+            sendNextEpoch(request, producerId, 0);
+          } else if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+            sendError(request, error);
+          } else {
+            // This outcome must be reported. The epoch is closed, so the next transaction fails.
+            sendNextEpoch(request, data.producerId(), Short.MAX_VALUE);
+          }
+        });
+  }
+
+  private void openSuccessor(
+      KafkaRequest request, EndTxnRequestData data, BiConsumer<Errors, Long> callback) {
+    KafkaProducerId previous = KafkaProducerId.decodeId(data.producerId());
+    InitProducerIdHandler.openEpoch(
+        loop, request, data.transactionalId(), previous, previous.timeoutSeconds(), callback);
+  }
+
+  private static Errors convertError(ErrorCode error) {
+    return switch (error) {
+      case UNKNOWN_PRODUCER, INVALID_REQUEST -> Errors.INVALID_PRODUCER_ID_MAPPING;
+      case NOT_AUTHORIZED -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+      default -> Errors.COORDINATOR_NOT_AVAILABLE;
+    };
+  }
+
+  private static void sendNextEpoch(KafkaRequest request, long producerId, int kafkaEpoch) {
+    request.sendResponse(
+        new EndTxnResponseData().setProducerId(producerId).setProducerEpoch((short) kafkaEpoch));
+  }
+
+  private static void sendError(KafkaRequest request, Errors error) {
+    request.sendResponse(new EndTxnResponseData().setErrorCode(error.code()));
+  }
+}

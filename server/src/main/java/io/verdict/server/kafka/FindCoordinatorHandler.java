@@ -1,0 +1,87 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.transaction.Limits;
+import java.util.List;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.jspecify.annotations.Nullable;
+
+/** Names the broker for a group or a transactional id. Any broker can serve the latter. */
+final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestData> {
+  static final String V1_REFUSAL =
+      "This client uses transaction protocol V1. Verdict requires V2 (KIP-890), as in the Java"
+          + " client 4.0 or later";
+
+  private static final int FIRST_BATCHED_VERSION = 4;
+
+  private final KafkaLoop loop;
+
+  FindCoordinatorHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, FindCoordinatorRequestData data) {
+    FindCoordinatorResponseData response = new FindCoordinatorResponseData();
+    if (request.getVersion() >= FIRST_BATCHED_VERSION) {
+      PendingResponse.checkPartCount(data.coordinatorKeys().size());
+      for (String key : data.coordinatorKeys()) {
+        response.coordinators().add(findCoordinator(data.keyType(), key).setKey(key));
+      }
+    } else {
+      // Only V1 clients are this old. librdkafka retries every other error code without end.
+      Coordinator result =
+          data.keyType() == CoordinatorType.TRANSACTION.id()
+              ? createError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, V1_REFUSAL)
+              : findCoordinator(data.keyType(), data.key());
+      response
+          .setErrorCode(result.errorCode())
+          .setErrorMessage(result.errorMessage())
+          .setNodeId(result.nodeId())
+          .setHost(result.host())
+          .setPort(result.port());
+    }
+    request.sendResponse(response);
+  }
+
+  private Coordinator findCoordinator(byte keyType, String key) {
+    BrokerMetadata broker;
+    if (keyType == CoordinatorType.GROUP.id()) {
+      broker = loop.getMetadata().getBroker(loop.findGroupCoordinator(key));
+    } else if (keyType != CoordinatorType.TRANSACTION.id()) {
+      return createError(Errors.INVALID_REQUEST, "keyType=" + keyType + " is not supported");
+    } else if (Limits.isValidKey(key)) {
+      broker = selectLiveBroker(key);
+    } else {
+      return createError(
+          Errors.INVALID_REQUEST,
+          "transactional.id must have 1 to " + Limits.MAX_KEY_BYTES + " bytes");
+    }
+    if (broker == null || !broker.alive()) {
+      return createError(Errors.COORDINATOR_NOT_AVAILABLE, "No live broker coordinates this key");
+    }
+    return new Coordinator()
+        .setErrorMessage(null)
+        .setNodeId(broker.nodeId())
+        .setHost(broker.address().host())
+        .setPort(broker.address().port());
+  }
+
+  private @Nullable BrokerMetadata selectLiveBroker(String key) {
+    List<BrokerMetadata> brokers =
+        loop.getMetadata().getBrokers().stream().filter(BrokerMetadata::alive).toList();
+    return brokers.isEmpty() ? null : brokers.get(Math.floorMod(key.hashCode(), brokers.size()));
+  }
+
+  private static Coordinator createError(Errors error, String message) {
+    return new Coordinator()
+        .setErrorCode(error.code())
+        .setErrorMessage(message)
+        .setNodeId(-1)
+        .setPort(-1);
+  }
+}

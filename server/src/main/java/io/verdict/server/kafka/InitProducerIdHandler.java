@@ -1,0 +1,98 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.transaction.Limits;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Issues producer ids. A transactional one is a new epoch in the state log. */
+final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestData> {
+  /** Every client of transaction protocol V2 has it, so an earlier version fences nobody. */
+  private static final int FIRST_TRANSACTIONAL_VERSION = 5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(InitProducerIdHandler.class);
+
+  private final KafkaLoop loop;
+
+  InitProducerIdHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, InitProducerIdRequestData data) {
+    String transactionalId = data.transactionalId();
+    int timeoutMillis = data.transactionTimeoutMs();
+    if (transactionalId == null) {
+      // 63 random bits are unique enough, and need no quorum.
+      long producerId = loop.getEventLoop().getRandom().nextLong() >>> 1;
+      request.sendResponse(createResponse(Errors.NONE, producerId));
+    } else if (request.getVersion() < FIRST_TRANSACTIONAL_VERSION) {
+      request.sendResponse(createResponse(Errors.UNSUPPORTED_VERSION, -1));
+    } else if (!Limits.isValidKey(transactionalId)) {
+      request.sendResponse(createResponse(Errors.INVALID_REQUEST, -1));
+    } else if (timeoutMillis <= 0 || timeoutMillis > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
+      request.sendResponse(createResponse(Errors.INVALID_TRANSACTION_TIMEOUT, -1));
+    } else {
+      openEpoch(
+          loop,
+          request,
+          transactionalId,
+          data.producerId() < 0 ? null : KafkaProducerId.decodeId(data.producerId()),
+          (timeoutMillis + 999) / 1_000,
+          (error, producerId) -> request.sendResponse(createResponse(error, producerId)));
+    }
+  }
+
+  /** Reports an error, or NONE and the Kafka producer id of the new epoch. */
+  static void openEpoch(
+      KafkaLoop loop,
+      KafkaRequest request,
+      String transactionalId,
+      @Nullable KafkaProducerId previous,
+      int timeoutSeconds,
+      BiConsumer<Errors, Long> callback) {
+    loop.shards.openProducer(
+        transactionalId,
+        previous,
+        request.getConnection().getPrincipal(),
+        response -> {
+          if (response == null || response.error() != ErrorCode.NONE) {
+            callback.accept(convertError(response), -1L);
+            return;
+          }
+          KafkaProducerId id =
+              new KafkaProducerId(response.producerId(), response.epoch(), timeoutSeconds);
+          if (id.isEncodable()) {
+            callback.accept(Errors.NONE, id.encodeId());
+          } else {
+            LOG.warn("{} exceeds Kafka's 63 bits; use another transactional.id", id);
+            callback.accept(Errors.POLICY_VIOLATION, -1L);
+          }
+        });
+  }
+
+  private static Errors convertError(@Nullable OpenProducerResponse response) {
+    if (response == null) {
+      return Errors.COORDINATOR_NOT_AVAILABLE;
+    }
+    return switch (response.error()) {
+      case PRODUCER_FENCED -> Errors.PRODUCER_FENCED;
+      case NOT_AUTHORIZED -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+      case LIMIT_EXCEEDED -> Errors.POLICY_VIOLATION;
+      default -> Errors.INVALID_REQUEST;
+    };
+  }
+
+  private static InitProducerIdResponseData createResponse(Errors error, long producerId) {
+    return new InitProducerIdResponseData()
+        .setErrorCode(error.code())
+        .setProducerId(producerId)
+        .setProducerEpoch((short) (error == Errors.NONE ? 0 : -1));
+  }
+}
