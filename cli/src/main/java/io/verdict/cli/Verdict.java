@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       ConsumeCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Verdict {

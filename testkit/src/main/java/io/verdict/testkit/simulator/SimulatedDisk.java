@@ -78,6 +78,11 @@ public final class SimulatedDisk implements Disk {
     this.capacityBytes = capacityBytes;
   }
 
+  /** Sets the capacity to the used bytes plus {@code usableBytes}. */
+  public void limitUsableBytes(long usableBytes) {
+    capacityBytes = root.getUsedBytes() + usableBytes;
+  }
+
   /** Ends a stall, cancels pending faults and restores the default capacity. */
   public void clearFaults() {
     stallEndNanos = 0;

@@ -174,7 +174,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     return disk == null ? 0 : disk.getRemainingStallNanos();
   }
 
-  @Nullable NodeIdentity getIdentity() {
+  public @Nullable NodeIdentity getIdentity() {
     return identity;
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The client library under test. It is confined to one event loop, on which its futures complete.
  */
-interface Driver {
+public interface Driver {
   /** Returns whether it is a stock Kafka producer, which has neither handles nor keys. */
   boolean isKafkaProducer();
 
@@ -59,7 +59,7 @@ interface Driver {
       boolean retried,
       int winnerDigest,
       int positionDigest) {
-    Reply(Result result, @Nullable Handle handle, String reason) {
+    public Reply(Result result, @Nullable Handle handle, String reason) {
       this(result, handle, reason, true, Answer.NO_DIGEST, Answer.NO_DIGEST);
     }
   }

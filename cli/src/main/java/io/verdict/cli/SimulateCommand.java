@@ -1,0 +1,85 @@
+package io.verdict.cli;
+
+import io.verdict.testkit.cluster.ClusterSimulation;
+import io.verdict.testkit.cluster.SimulationBatch;
+import io.verdict.testkit.cluster.SimulationResult;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "simulate",
+    description =
+        "Run a whole cluster under random faults in simulated time; exit with 1 if a check fails.")
+final class SimulateCommand implements Callable<Integer> {
+  @Mixin OutputOptions output;
+
+  @Option(names = "--seed", paramLabel = "S", description = "The first seed (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "The number of seeds (default: 1).")
+  long seedCount = 1;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Default: one per core.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--fail-fast", description = "Start no further seed after a failure.")
+  boolean stopsAtFailure;
+
+  @Option(
+      names = "--trace",
+      description = "Print one seed's faults, leader changes and history to standard error.")
+  boolean tracesEvents;
+
+  @Option(names = "--trace-messages", description = "Like --trace, with every message.")
+  boolean tracesMessages;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (seedCount < 1 || threadCount < 1) {
+      throw new IllegalArgumentException("--seeds and --threads must be at least 1");
+    }
+    boolean isTracing = tracesEvents || tracesMessages;
+    if (isTracing && seedCount > 1) {
+      throw new IllegalArgumentException("A trace needs --seeds 1, not " + seedCount);
+    }
+    PrintWriter errorOutput = output.command.commandLine().getErr();
+    if (seedCount == 1) {
+      SimulationResult result =
+          ClusterSimulation.runSeed(seed, isTracing ? errorOutput::println : null, tracesMessages);
+      output.printReport(result, () -> formatResult(result));
+      return result.failure() == null ? ExitCode.SUCCESS : ExitCode.ERROR;
+    }
+    SimulationBatch.Summary summary =
+        SimulationBatch.runSeeds(
+            seed,
+            seedCount,
+            threadCount,
+            stopsAtFailure,
+            result -> errorOutput.println(formatResult(result)));
+    output.printReport(summary, () -> formatSummary(summary));
+    return summary.failures().isEmpty() ? ExitCode.SUCCESS : ExitCode.ERROR;
+  }
+
+  private static String formatResult(SimulationResult result) {
+    return result.failure() == null
+        ? "Seed %d passed: %.0f simulated seconds, %,d committed checkouts, trace hash %s"
+            .formatted(
+                result.seed(),
+                result.simulatedSeconds(),
+                result.committedCount(),
+                result.traceHash())
+        : "Seed %d FAILED: %s".formatted(result.seed(), result.failure());
+  }
+
+  private static String formatSummary(SimulationBatch.Summary summary) {
+    return "%,d of %,d seeds failed: %.1f simulated hours, %,d committed checkouts"
+        .formatted(
+            summary.failures().size(),
+            summary.seedCount(),
+            summary.simulatedHours(),
+            summary.committedCount());
+  }
+}
