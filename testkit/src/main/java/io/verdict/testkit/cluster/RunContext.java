@@ -45,7 +45,7 @@ final class RunContext {
     writeTrace("%s", event);
   }
 
-  void writeTrace(String format, Object... arguments) {
+  void writeTrace(String format, @Nullable Object... arguments) {
     if (traceOutput != null) {
       traceOutput.accept(
           String.format(Locale.ROOT, "%.6f %s", getNowNanos() / 1e9, format.formatted(arguments)));

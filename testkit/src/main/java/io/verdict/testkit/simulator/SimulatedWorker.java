@@ -10,6 +10,9 @@ final class SimulatedWorker implements Worker {
   private static final long MIN_TASK_NANOS = 50_000;
   private static final long MAX_TASK_NANOS = 1_000_000;
 
+  /** A stall may be ended early. */
+  private static final long STALL_POLL_NANOS = 100_000_000;
+
   private final Simulator simulator;
   private final SimulatedProcess process;
 
@@ -31,7 +34,8 @@ final class SimulatedWorker implements Worker {
 
   private void scheduleNextTask() {
     process.scheduleTask(
-        process.getRemainingStallNanos() + simulator.drawNanos(MIN_TASK_NANOS, MAX_TASK_NANOS),
+        Math.min(process.getRemainingStallNanos(), STALL_POLL_NANOS)
+            + simulator.drawNanos(MIN_TASK_NANOS, MAX_TASK_NANOS),
         this::runNextTask);
   }
 

@@ -102,6 +102,9 @@ public final class Replies {
     int digest = Answer.NO_DIGEST;
     for (int index = 0; index < positions.size(); index++) {
       RecordPosition position = positions.get(index);
+      if (position.offset() == RecordPosition.UNKNOWN_OFFSET) {
+        return Answer.NO_DIGEST;
+      }
       digest += Answer.hashPosition(index, position.partition(), position.offset());
     }
     return digest;
