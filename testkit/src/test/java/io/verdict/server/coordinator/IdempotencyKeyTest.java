@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.transaction.AbortReason;
@@ -13,6 +14,7 @@ import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
+import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +54,28 @@ class IdempotencyKeyTest extends CoordinatorFixture {
     assertThat(client.getReceived(KeyStatus.class))
         .extracting(KeyStatus::winner)
         .containsExactly(createId(KEY_SHARD, 0));
+  }
+
+  @Test
+  void uncommittedKeyIsNotRevealed() {
+    ControllerHost leader = cluster.waitForLeader(KEY_SHARD);
+    cluster.hosts.forEach(
+        host -> host.disk.stallFor(host.equals(leader) ? Duration.ZERO : Duration.ofMillis(600)));
+
+    cluster.sendMessages(
+        client,
+        leader,
+        KEY_SHARD,
+        createCommit(createId(KEY_SHARD, 0), KEY),
+        new LookupKey(1, KEY),
+        new ResolveKey(2, KEY, ResolveKey.NO_HANDLE));
+    simulator.runFor(Duration.ofMillis(550));
+    assertThat(client.getReceived(KeyStatus.class)).isEmpty();
+
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(client.getReceived(KeyStatus.class))
+        .hasSize(2)
+        .allMatch(status -> status.state() == KeyState.COMMITTED && status.logIndex() > 0);
   }
 
   @Test
