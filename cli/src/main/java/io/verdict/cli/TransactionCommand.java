@@ -164,6 +164,40 @@ final class TransactionCommand {
     }
   }
 
+  @Command(
+      name = "latest",
+      description =
+          "Show the latest transaction of a stock Kafka producer. Ask before restarting it: a new"
+              + " instance starts without one.")
+  int findLatestTransaction(
+      @Option(
+              names = "--transactional-id",
+              paramLabel = "ID",
+              required = true,
+              description = "The producer's transactional.id.")
+          String transactionalId,
+      @Option(names = "--resolve", description = "Abort the transaction if it is open.")
+          boolean resolve,
+      @Mixin ClientOptions client,
+      @Mixin OutputOptions output)
+      throws IOException {
+    checkKey("--transactional-id", transactionalId);
+    try (VerdictAdmin admin = client.openAdmin()) {
+      TransactionHandle handle = admin.findLatestTransaction(transactionalId).orElse(null);
+      if (handle == null) {
+        return new OutcomeReport(Answer.NOT_FOUND).printReport(output);
+      }
+      OutcomeReport report =
+          resolve
+              ? OutcomeReport.describeOutcome(admin.resolveOutcome(handle))
+              : OutcomeReport.describeStatus(admin.getStatus(handle));
+      return report
+          .addField("epoch", handle.transactionId().epoch())
+          .addField("sequence", handle.transactionId().sequence())
+          .printReport(output);
+    }
+  }
+
   @Command(name = "list", description = "List open transactions and the partitions they hold back.")
   void listOpenTransactions(@Mixin ClientOptions client, @Mixin OutputOptions output)
       throws IOException {

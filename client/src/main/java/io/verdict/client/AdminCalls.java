@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -154,10 +155,49 @@ final class AdminCalls {
   }
 
   void listOpenTransactions(Call<List<OpenTransaction>> call) {
-    runWithMetadata(call, () -> requestOpenTransactions(call));
+    runWithMetadata(call, () -> requestOpenTransactions(call, call::complete));
   }
 
-  private void requestOpenTransactions(Call<List<OpenTransaction>> call) {
+  /**
+   * Asks the partitions before the shard: a transaction that ends in between is then seen by one of
+   * them. The shard alone may not have heard of an open transaction since its last election.
+   */
+  void findLatestTransaction(Call<Optional<TransactionHandle>> call, String transactionalId) {
+    runWithMetadata(
+        call,
+        () ->
+            requestOpenTransactions(
+                call, open -> requestLatestTransaction(call, transactionalId, open)));
+  }
+
+  private void requestLatestTransaction(
+      Call<Optional<TransactionHandle>> call, String transactionalId, List<OpenTransaction> open) {
+    int shard = Shards.getHomeShard(transactionalId, session.getDescription().shardCount());
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(shard),
+        NodeIdentity.NO_NODE,
+        new CoordinatorMessage.DescribeProducers(requestId, shard, transactionalId),
+        response ->
+            call.complete(
+                ((CoordinatorMessage.ProducerDescriptions) response)
+                    .producers().stream()
+                        .findFirst()
+                        .map(producer -> selectLatest(producer.latestTransaction(), open))
+                        .filter(id -> id.sequence() >= 0)
+                        .map(this::toHandle)));
+  }
+
+  private static TransactionId selectLatest(TransactionId known, List<OpenTransaction> open) {
+    TransactionId next =
+        new TransactionId(known.producerId(), known.epoch(), known.shard(), known.sequence() + 1);
+    return open.stream().anyMatch(transaction -> transaction.handle().transactionId().equals(next))
+        ? next
+        : known;
+  }
+
+  private void requestOpenTransactions(Call<?> call, Consumer<List<OpenTransaction>> callback) {
     List<BrokerMessage.OpenTransaction> reports = new ArrayList<>();
     Set<Integer> pendingNodeIds = new HashSet<>();
     for (BrokerMetadata broker : view.getMetadata().getBrokers()) {
@@ -179,7 +219,7 @@ final class AdminCalls {
         "the brokers",
         () -> pendingNodeIds.stream().noneMatch(this::isBrokerAlive),
         () ->
-            call.complete(
+            callback.accept(
                 OpenTransaction.mergeReports(
                     reports, session.getDescription().clusterId(), view.getMetadata())));
   }

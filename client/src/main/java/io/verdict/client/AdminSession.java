@@ -177,6 +177,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     } else if (message instanceof BrokerMessage.OpenTransactionList list) {
       deliverResponse(list.requestId(), list.error(), message);
       checkConditions();
+    } else if (message instanceof CoordinatorMessage.ProducerDescriptions descriptions) {
+      deliverResponse(descriptions.requestId(), descriptions.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
       deliverResponse(status.requestId(), ErrorCode.NONE, message);
     }

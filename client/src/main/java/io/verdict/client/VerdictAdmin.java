@@ -10,6 +10,7 @@ import io.verdict.protocol.transaction.TransactionHandle;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,6 +104,22 @@ public final class VerdictAdmin implements AutoCloseable {
   public CompletableFuture<KeyStatus> lookupKeyAsync(String idempotencyKey) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
     return startCall((calls, call) -> calls.lookupKey(call, idempotencyKey));
+  }
+
+  /**
+   * Returns the handle of the latest transaction of a stock Kafka producer, which exposes none. It
+   * covers only the instance that last initialized {@code transactionalId}, and only transactions
+   * whose records reached a broker.
+   */
+  public Optional<TransactionHandle> findLatestTransaction(String transactionalId) {
+    return awaitCall(() -> findLatestTransactionAsync(transactionalId));
+  }
+
+  /** The asynchronous form of {@link #findLatestTransaction}. */
+  public CompletableFuture<Optional<TransactionHandle>> findLatestTransactionAsync(
+      String transactionalId) {
+    Limits.checkKey("transactionalId", transactionalId);
+    return startCall((calls, call) -> calls.findLatestTransaction(call, transactionalId));
   }
 
   /**

@@ -43,11 +43,12 @@ final class FetchResponseBuilder {
             .setLogStartOffset(partition.logStartOffset)
             .setRecords(records);
     Leadership.Hint hint = Leadership.findHint(metadata, partition.groupId, error);
-    if (hint != null && version >= FIRST_VERSION_WITH_LEADER_HINT) {
+    if (hint != null
+        && hint.leaderEpoch() > partition.expectedLeaderEpoch
+        && version >= FIRST_VERSION_WITH_LEADER_HINT) {
       addLeaderHint(data, hint);
     }
-    PartitionKey topicKey = new PartitionKey(partition.key.topicName(), partition.key.topicId(), 0);
-    topics.computeIfAbsent(topicKey, this::addTopic).partitions().add(data);
+    topics.computeIfAbsent(partition.key.getTopicKey(), this::addTopic).partitions().add(data);
   }
 
   FetchResponseData getResponse() {

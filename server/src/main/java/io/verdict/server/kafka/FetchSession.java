@@ -3,6 +3,7 @@ package io.verdict.server.kafka;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.kafka.PartitionWatch.Update;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -84,6 +85,7 @@ final class FetchSession {
       budgets.add(new MemoryBudget(MAX_BUFFERED_BYTES / loopCount, loop.node.responseBudget));
     }
     idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_NANOS, this::stopIfIdle);
+    loop.failureNotifier.addSession(this);
   }
 
   /** Checks the session id and epoch of an incremental fetch. */
@@ -158,7 +160,21 @@ final class FetchSession {
     }
   }
 
+  /** Reports a retriable error once per topic, the only way to make a client ask for metadata. */
+  void requestMetadataRefresh() {
+    Set<PartitionKey> topics = new HashSet<>();
+    for (SessionPartition partition : partitions.values()) {
+      if (topics.add(partition.key.getTopicKey())) {
+        partition.needsMetadataRefresh = true;
+        readyPartitions.add(partition);
+        hasNewError = true;
+      }
+    }
+    completeFetchIfReady();
+  }
+
   void close() {
+    loop.failureNotifier.removeSession(this);
     idleTimer.cancel();
     partitions.values().forEach(this::stopWatch);
     PendingFetch abandoned = takeFetch();
@@ -291,6 +307,13 @@ final class FetchSession {
     hasNewError = false;
     int sizeBytes = 0;
     for (SessionPartition partition : candidates) {
+      if (partition.needsMetadataRefresh) {
+        partition.needsMetadataRefresh = false;
+        response.addPartition(partition, MemoryRecords.EMPTY, Errors.NOT_LEADER_OR_FOLLOWER);
+        unverifiedPartitions.add(partition);
+        readyPartitions.add(partition);
+        continue;
+      }
       // Buffered records are committed, so they are sent before a later error.
       Errors error = partition.bufferedUpdates.isEmpty() ? partition.error : Errors.NONE;
       MemoryRecords records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);

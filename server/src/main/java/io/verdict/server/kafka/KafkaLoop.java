@@ -25,6 +25,7 @@ public final class KafkaLoop {
   final KafkaNode node;
   final PartitionWatcher watcher;
   final ShardClient shards;
+  final BrokerFailureNotifier failureNotifier;
 
   private final LoopContext context;
   private final @Nullable Broker broker;
@@ -46,6 +47,7 @@ public final class KafkaLoop {
     }
     this.watcher = new PartitionWatcher(this);
     this.shards = new ShardClient(context);
+    this.failureNotifier = new BrokerFailureNotifier(context);
   }
 
   /** Serves and advertises the versions from {@code minVersion} to {@code maxVersion}. */

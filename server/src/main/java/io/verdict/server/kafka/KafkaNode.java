@@ -42,6 +42,7 @@ public final class KafkaNode {
     loop.registerHandler(ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(loop));
     loop.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, new InitProducerIdHandler(loop));
     loop.registerHandler(ApiKeys.END_TXN, 5, 5, new EndTxnHandler(loop));
+    registerAdminHandlers(loop);
     loops.set(context.loopIndex(), loop);
     startedLoopCount.incrementAndGet();
     return loop;
@@ -52,6 +53,24 @@ public final class KafkaNode {
     return startedLoopCount.get() == loops.length()
         ? new KafkaConnection(getLoop(loopIndex), transport)
         : null;
+  }
+
+  private static void registerAdminHandlers(KafkaLoop loop) {
+    loop.registerHandler(ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(loop));
+    loop.registerHandler(ApiKeys.DELETE_TOPICS, 1, 5, new DeleteTopicsHandler(loop));
+    loop.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, new CreatePartitionsHandler(loop));
+    loop.registerHandler(ApiKeys.DESCRIBE_CONFIGS, 1, 4, new DescribeConfigsHandler(loop));
+    loop.registerHandler(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, new IncrementalAlterConfigsHandler(loop));
+    loop.registerHandler(ApiKeys.DESCRIBE_CLUSTER, 0, 2, new DescribeClusterHandler(loop));
+    loop.registerHandler(
+        ApiKeys.ALTER_PARTITION_REASSIGNMENTS, 0, 0, new AlterPartitionReassignmentsHandler(loop));
+    loop.registerHandler(
+        ApiKeys.LIST_PARTITION_REASSIGNMENTS, 0, 0, new ListPartitionReassignmentsHandler(loop));
+    loop.registerHandler(
+        ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, new DescribeTransactionsHandler(loop));
+    loop.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 0, new ListTransactionsHandler(loop));
+    loop.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, new DescribeProducersHandler(loop));
   }
 
   KafkaLoop getLoop(int loopIndex) {

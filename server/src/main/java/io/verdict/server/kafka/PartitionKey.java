@@ -25,6 +25,11 @@ record PartitionKey(String topicName, Uuid topicId, int index) implements Compar
     this(topicName, Uuid.ZERO_UUID, index);
   }
 
+  /** Returns a key that is equal for all partitions of the topic. */
+  PartitionKey getTopicKey() {
+    return new PartitionKey(topicName, topicId, 0);
+  }
+
   /** Returns the partition's group id, or {@link #NO_GROUP}. */
   int findGroupId(ClusterMetadata metadata) {
     TopicMetadata topic = findTopic(metadata);

@@ -29,6 +29,8 @@ final class SessionPartition {
   /** Whether the current watch has yet to send its first update. */
   boolean isStarting;
 
+  boolean needsMetadataRefresh;
+
   // The partition's latest state.
   Errors error = Errors.NONE;
   long logStartOffset = -1;

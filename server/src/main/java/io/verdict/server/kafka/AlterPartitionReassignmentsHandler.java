@@ -1,0 +1,69 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.metadata.AdminOperation;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignablePartitionResponse;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData.ReassignableTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+
+/** Starts moving partitions to other brokers. */
+final class AlterPartitionReassignmentsHandler
+    implements ApiHandler<AlterPartitionReassignmentsRequestData> {
+  private final KafkaLoop loop;
+
+  AlterPartitionReassignmentsHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, AlterPartitionReassignmentsRequestData data) {
+    PendingResponse.checkPartCount(
+        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+    AlterPartitionReassignmentsResponseData response =
+        new AlterPartitionReassignmentsResponseData().setErrorMessage(null);
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    for (ReassignableTopic topic : data.topics()) {
+      ReassignableTopicResponse topicResult = new ReassignableTopicResponse().setName(topic.name());
+      response.responses().add(topicResult);
+      for (ReassignablePartition partition : topic.partitions()) {
+        ReassignablePartitionResponse result =
+            new ReassignablePartitionResponse().setPartitionIndex(partition.partitionIndex());
+        topicResult.partitions().add(result);
+        reassignPartition(
+            topic.name(),
+            partition,
+            data.timeoutMs(),
+            pending.addPart(
+                error ->
+                    result.setErrorCode(error.error().code()).setErrorMessage(error.message())));
+      }
+    }
+    pending.completePart();
+  }
+
+  private void reassignPartition(
+      String topicName,
+      ReassignablePartition partition,
+      int timeoutMillis,
+      Consumer<ApiError> callback) {
+    if (partition.replicas() == null) {
+      callback.accept(
+          new ApiError(
+              Errors.INVALID_REQUEST,
+              "A reassignment cannot be cancelled; reassign the partition to its former brokers"));
+      return;
+    }
+    int[] nodeIds = partition.replicas().stream().mapToInt(Integer::intValue).toArray();
+    AdminForwarder.sendOperation(
+        loop,
+        new AdminOperation.ReassignPartition(topicName, partition.partitionIndex(), nodeIds),
+        /* validateOnly= */ false,
+        timeoutMillis,
+        callback);
+  }
+}

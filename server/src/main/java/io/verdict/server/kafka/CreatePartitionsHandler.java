@@ -1,0 +1,47 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.metadata.AdminOperation;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.requests.ApiError;
+
+/** Adds partitions to topics. */
+final class CreatePartitionsHandler implements ApiHandler<CreatePartitionsRequestData> {
+  private final KafkaLoop loop;
+
+  CreatePartitionsHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, CreatePartitionsRequestData data) {
+    PendingResponse.checkPartCount(data.topics().size());
+    CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    for (CreatePartitionsTopic topic : data.topics()) {
+      CreatePartitionsTopicResult result = new CreatePartitionsTopicResult().setName(topic.name());
+      response.results().add(result);
+      Consumer<ApiError> callback =
+          pending.addPart(
+              error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+      ApiError refusal =
+          topic.assignments() == null || topic.assignments().isEmpty()
+              ? AdminForwarder.refuseInternalTopic(topic.name())
+              : CreateTopicsHandler.ASSIGNMENT_REFUSAL;
+      if (refusal != null) {
+        callback.accept(refusal);
+      } else {
+        AdminForwarder.sendOperation(
+            loop,
+            new AdminOperation.GrowTopic(topic.name(), topic.count()),
+            data.validateOnly(),
+            data.timeoutMs(),
+            callback);
+      }
+    }
+    pending.completePart();
+  }
+}
