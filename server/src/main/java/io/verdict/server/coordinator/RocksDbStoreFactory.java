@@ -32,6 +32,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   /** More sorted runs lower the write amplification, but each adds a probe to every lookup. */
   private static final int SORTED_RUN_TARGET = 8;
 
+  /** With the default of 4 KiB, finding the partition doubles the cost of a lookup. */
+  private static final int FILTER_PARTITION_BYTES = 64 << 10;
+
   static {
     RocksDB.loadLibrary();
   }
@@ -90,6 +93,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
                     .setFilterPolicy(filter)
                     .setIndexType(IndexType.kTwoLevelIndexSearch)
                     .setPartitionFilters(true)
+                    .setMetadataBlockSize(FILTER_PARTITION_BYTES)
                     .setCacheIndexAndFilterBlocks(true)
                     .setCacheIndexAndFilterBlocksWithHighPriority(true)
                     .setPinTopLevelIndexAndFilter(true));

@@ -57,9 +57,9 @@ class KeyStoreMeasurement {
         String transactionalId = "checkout-" + number;
         producers.add(cluster.runCall(() -> cluster.client.openProducer(transactionalId)));
       }
-      reportPhase("warm-up", startLoad(cluster, PHASE_SECONDS / 2));
+      reportPhase("warm-up", startLoad(cluster, COMMITS_PER_SECOND, PHASE_SECONDS / 2));
       Map<String, Long> cpuNanos = getCpuNanosByThreadKind();
-      reportPhase("steady", startLoad(cluster, PHASE_SECONDS));
+      reportPhase("steady", startLoad(cluster, COMMITS_PER_SECOND, PHASE_SECONDS));
       getCpuNanosByThreadKind()
           .forEach(
               (kind, nanos) ->
@@ -69,7 +69,7 @@ class KeyStoreMeasurement {
                       (nanos - cpuNanos.get(kind)) / 1e3 / COMMITS_PER_SECOND / PHASE_SECONDS));
 
       int nodeId = cluster.getLeaderId(0);
-      CompletableFuture<Histogram> failover = startLoad(cluster, 10);
+      CompletableFuture<Histogram> failover = startLoad(cluster, COMMITS_PER_SECOND, 10);
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
       cluster.stopNode(nodeId);
       reportPhase("failover", failover);
@@ -78,7 +78,7 @@ class KeyStoreMeasurement {
       long startNanos = System.nanoTime();
       cluster.startNode(nodeId);
       while (!cluster.isVoter(nodeId)) {
-        reportPhase("rebuild", startLoad(cluster, 10));
+        reportPhase("rebuild", startLoad(cluster, COMMITS_PER_SECOND / 10, 10));
       }
       System.out.printf(
           "Rebuilt in at most %d s: %d MB%n",
@@ -156,8 +156,9 @@ class KeyStoreMeasurement {
   }
 
   /** Commits in an open loop. One key in 100 is a preloaded one, which must be a duplicate. */
-  private CompletableFuture<Histogram> startLoad(MeasuredControllers cluster, int seconds) {
-    LoadPhase phase = new LoadPhase(cluster.client, (long) COMMITS_PER_SECOND * seconds);
+  private CompletableFuture<Histogram> startLoad(
+      MeasuredControllers cluster, int commitsPerSecond, int seconds) {
+    LoadPhase phase = new LoadPhase(cluster.client, commitsPerSecond, seconds);
     cluster.client.getLoop().execute(phase::sendDueCommits);
     return phase.result;
   }
@@ -167,17 +168,19 @@ class KeyStoreMeasurement {
     private final Histogram latencies = new Histogram(3);
     private final long startNanos = System.nanoTime();
     private final CoordinatorClient client;
+    private final int commitsPerSecond;
     private final long commitCount;
     private long sentCount;
 
-    LoadPhase(CoordinatorClient client, long commitCount) {
+    LoadPhase(CoordinatorClient client, int commitsPerSecond, int seconds) {
+      this.commitsPerSecond = commitsPerSecond;
       this.client = client;
-      this.commitCount = commitCount;
+      this.commitCount = (long) commitsPerSecond * seconds;
     }
 
     void sendDueCommits() {
       for (; sentCount < commitCount; sentCount++) {
-        long intendedNanos = startNanos + SECONDS.toNanos(sentCount) / COMMITS_PER_SECOND;
+        long intendedNanos = startNanos + SECONDS.toNanos(sentCount) / commitsPerSecond;
         if (intendedNanos > System.nanoTime()) {
           client.getLoop().schedule(MILLISECONDS.toNanos(1), this::sendDueCommits);
           return;
