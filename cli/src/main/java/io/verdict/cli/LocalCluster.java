@@ -136,8 +136,9 @@ record LocalCluster(List<LocalNode> nodes) {
 
   private void waitUntilServing() throws IOException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-    Map<String, String> properties =
-        Map.of("bootstrap.servers", getBootstrapServers(), "default.api.timeout.ms", "2000");
+    Map<String, String> properties = getNode(1).createClientProperties();
+    properties.put("bootstrap.servers", getBootstrapServers());
+    properties.put("default.api.timeout.ms", "2000");
     try (VerdictAdmin admin = VerdictAdmin.open(properties)) {
       while (!isServing(admin)) {
         for (LocalNode node : nodes) {

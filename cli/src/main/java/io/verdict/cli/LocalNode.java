@@ -3,6 +3,7 @@ package io.verdict.cli;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.verdict.server.node.NodeConfig;
+import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.node.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,14 @@ record LocalNode(Path directory, NodeConfig config) {
   static LocalNode readNode(Path directory) throws IOException {
     Settings settings = Settings.readFile(directory.resolve(CONFIG_FILE), Map.of());
     return new LocalNode(directory, NodeConfig.parseSettings(settings));
+  }
+
+  /**
+   * Returns modifiable client properties that authenticate with this node's certificate, if any.
+   */
+  Map<String, String> createClientProperties() throws IOException {
+    Settings settings = Settings.readFile(directory.resolve(CONFIG_FILE), System.getenv());
+    return new SecuritySettings(settings, directory).createClientProperties();
   }
 
   Path getDataDirectory() {

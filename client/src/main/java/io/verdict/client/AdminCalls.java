@@ -5,6 +5,8 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.ControllerMessage.AccessDescription;
+import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
@@ -151,6 +153,20 @@ final class AdminCalls {
               nodeId,
               new NodeMessage.GetNodeStatus(requestId),
               response -> call.complete((NodeMessage.NodeStatus) response));
+        });
+  }
+
+  void describeAccess(Call<AccessDescription> call) {
+    runWithMetadata(
+        call,
+        () -> {
+          long requestId = session.createRequestId();
+          call.sendRequest(
+              requestId,
+              GroupIds.METADATA,
+              NodeIdentity.NO_NODE,
+              new DescribeAccess(requestId, view.getMetadata().getVersion()),
+              response -> call.complete((AccessDescription) response));
         });
   }
 

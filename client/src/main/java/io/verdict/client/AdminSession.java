@@ -5,6 +5,7 @@ import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
@@ -179,6 +180,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       checkConditions();
     } else if (message instanceof CoordinatorMessage.ProducerDescriptions descriptions) {
       deliverResponse(descriptions.requestId(), descriptions.error(), message);
+    } else if (message instanceof ControllerMessage.AccessDescription access) {
+      deliverResponse(access.requestId(), access.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
       deliverResponse(status.requestId(), ErrorCode.NONE, message);
     }
@@ -221,6 +224,7 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       case EXPIRED ->
           "The key handle was first resolved after its resolve window, and its key is no longer"
               + " stored; it may have been committed (EXPIRED)";
+      case NOT_AUTHORIZED -> "No ACL allows this principal to make the request (NOT_AUTHORIZED)";
       case UNKNOWN_PRODUCER ->
           "This cluster never issued the handle's producer id and epoch (UNKNOWN_PRODUCER)";
       default -> "The request was rejected by " + request.describeTarget() + ": " + error;

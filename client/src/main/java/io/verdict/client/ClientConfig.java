@@ -4,6 +4,7 @@ import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 import static org.apache.kafka.common.config.ConfigDef.Range.between;
 
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.transaction.Limits;
 import java.util.List;
 import java.util.Locale;
@@ -70,14 +71,17 @@ final class ClientConfig {
   private final Map<String, Object> properties = new TreeMap<>();
   private final Map<String, Object> values;
   private final List<Address> bootstrapAddresses;
+  private final @Nullable Credentials credentials;
 
   /** Throws {@link IllegalArgumentException} for an unknown, repeated or invalid property. */
   ClientConfig(Map<?, ?> source) {
     for (Map.Entry<?, ?> entry : source.entrySet()) {
       String name = String.valueOf(entry.getKey()).strip().toLowerCase(Locale.ROOT);
-      if (!DEFINITION.names().contains(name) && !name.matches("((key|value)\\.)?serializer\\..+")) {
+      if (!DEFINITION.names().contains(name)
+          && !Credentials.isSecurityProperty(name)
+          && !name.matches("((key|value)\\.)?serializer\\..+")) {
         throw new IllegalArgumentException(
-            "Unknown client property '%s'; the accepted properties are %s"
+            "Unknown client property '%s'; the accepted properties are security.protocol, ssl.*, sasl.mechanism, sasl.jaas.config and %s"
                 .formatted(entry.getKey(), new TreeSet<>(DEFINITION.names())));
       }
       if (entry.getValue() != null && properties.put(name, entry.getValue()) != null) {
@@ -89,6 +93,7 @@ final class ClientConfig {
     } catch (ConfigException exception) {
       throw new IllegalArgumentException(exception.getMessage(), exception);
     }
+    credentials = Credentials.parse(properties);
     List<?> servers = (List<?>) getValue("bootstrap.servers");
     bootstrapAddresses =
         Address.parseList(String.join(",", servers.stream().map(String::valueOf).toList()));
@@ -96,6 +101,11 @@ final class ClientConfig {
     if (transactionalId != null) {
       Limits.checkKey("transactional.id", transactionalId);
     }
+  }
+
+  /** Returns null for PLAINTEXT. */
+  @Nullable Credentials getCredentials() {
+    return credentials;
   }
 
   List<Address> getBootstrapAddresses() {

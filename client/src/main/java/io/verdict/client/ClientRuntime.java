@@ -3,7 +3,9 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
+import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.security.Credentials;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -25,14 +27,14 @@ final class ClientRuntime {
   private final @Nullable Network ownedNetwork;
   private volatile @Nullable Thread loopThread;
 
-  private ClientRuntime(EventLoop loop, @Nullable Network ownedNetwork) {
-    this.loop = loop;
+  private ClientRuntime(EventLoop loop, @Nullable Network ownedNetwork, ClientConfig config) {
+    this.loop = applyCredentials(loop, config.getCredentials());
     this.ownedNetwork = ownedNetwork;
     loop.execute(() -> loopThread = Thread.currentThread());
   }
 
-  static ClientRuntime borrowLoop(EventLoop loop) {
-    return new ClientRuntime(loop, null);
+  static ClientRuntime borrowLoop(EventLoop loop, ClientConfig config) {
+    return new ClientRuntime(loop, null, config);
   }
 
   static ClientRuntime startLoop(ClientConfig config) {
@@ -43,7 +45,17 @@ final class ClientRuntime {
             failure ->
                 LoggerFactory.getLogger(ClientRuntime.class)
                     .error("The client's event loop has stopped", failure));
-    return new ClientRuntime(network.getLoops().get(0), network);
+    return new ClientRuntime(network.getLoops().get(0), network, config);
+  }
+
+  private static EventLoop applyCredentials(EventLoop loop, @Nullable Credentials credentials) {
+    if (loop instanceof NettyLoop nettyLoop) {
+      return nettyLoop.withCredentials(credentials);
+    }
+    if (credentials != null) {
+      throw new IllegalArgumentException("TLS needs an event loop of a NettyNetwork");
+    }
+    return loop;
   }
 
   /** Returns threads for work that must not depend on the event loop. */

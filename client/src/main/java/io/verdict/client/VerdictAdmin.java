@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.EventLoop;
@@ -64,7 +65,7 @@ public final class VerdictAdmin implements AutoCloseable {
   /** As {@link #open(Map)}, on the caller's event loop, which the client does not stop. */
   public static VerdictAdmin open(Map<?, ?> properties, EventLoop loop) {
     ClientConfig config = new ClientConfig(properties);
-    return new VerdictAdmin(ClientRuntime.borrowLoop(loop), config);
+    return new VerdictAdmin(ClientRuntime.borrowLoop(loop, config), config);
   }
 
   /**
@@ -145,6 +146,16 @@ public final class VerdictAdmin implements AutoCloseable {
   /** The asynchronous form of {@link #listOpenTransactions}. */
   public CompletableFuture<List<OpenTransaction>> listOpenTransactionsAsync() {
     return startCall(AdminCalls::listOpenTransactions);
+  }
+
+  /** Returns the ACLs and SCRAM users, which {@link #performOperation} changes. */
+  public AccessDescription describeAccess() {
+    return awaitCall(() -> describeAccessAsync());
+  }
+
+  /** The asynchronous form of {@link #describeAccess}. */
+  public CompletableFuture<AccessDescription> describeAccessAsync() {
+    return startCall(AdminCalls::describeAccess);
   }
 
   /**

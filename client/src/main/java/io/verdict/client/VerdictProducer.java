@@ -122,7 +122,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       Serializer<V> valueSerializer,
       EventLoop loop) {
     ClientConfig config = new ClientConfig(properties);
-    return openProducer(ClientRuntime.borrowLoop(loop), config, keySerializer, valueSerializer);
+    return openProducer(
+        ClientRuntime.borrowLoop(loop, config), config, keySerializer, valueSerializer);
   }
 
   /**

@@ -6,6 +6,8 @@ import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.ScramUser;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -114,4 +116,13 @@ public sealed interface ControllerMessage extends Message {
   /** Tells the metadata leader how many brokers' heartbeats reach the sending controller. */
   @Tag(12)
   record BrokerReachability(int brokerCount) implements ControllerMessage, NodeOnly {}
+
+  /** Asks any node whose metadata has reached {@code minMetadataVersion} for the ACLs and users. */
+  @Tag(20)
+  record DescribeAccess(long requestId, long minMetadataVersion) implements ControllerMessage {}
+
+  /** Answers {@link DescribeAccess}. */
+  @Tag(21)
+  record AccessDescription(long requestId, ErrorCode error, List<Acl> acls, List<ScramUser> users)
+      implements ControllerMessage {}
 }

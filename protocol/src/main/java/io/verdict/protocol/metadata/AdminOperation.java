@@ -1,6 +1,9 @@
 package io.verdict.protocol.metadata;
 
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.ScramUser;
+import io.verdict.protocol.security.ScramVerifier;
 import java.util.List;
 import java.util.Map;
 
@@ -44,4 +47,23 @@ public sealed interface AdminOperation {
   /** Starts or stops moving replicas to less loaded brokers. It stops by itself when balanced. */
   @Tag(8)
   record Rebalance(boolean enabled) implements AdminOperation {}
+
+  /** A change to the ACLs or SCRAM users. */
+  sealed interface AccessOperation extends AdminOperation {}
+
+  /** Adds ACLs; those that exist are left unchanged. */
+  @Tag(20)
+  record CreateAcls(List<Acl> acls) implements AccessOperation {}
+
+  /** Removes ACLs, all of which must exist. */
+  @Tag(21)
+  record DeleteAcls(List<Acl> acls) implements AccessOperation {}
+
+  /** Creates a SCRAM user or replaces its password. */
+  @Tag(22)
+  record SetUser(ScramVerifier verifier) implements AccessOperation {}
+
+  /** Deletes a SCRAM user. Its ACLs and open connections remain. */
+  @Tag(23)
+  record DeleteUser(ScramUser user) implements AccessOperation {}
 }

@@ -9,10 +9,11 @@ import io.verdict.protocol.net.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame in each direction. A frame is a big-endian 32-bit length and that many bytes.
+ * The first frames in each direction. A frame is a big-endian 32-bit length and that many bytes.
  *
- * <p>The initiator sends {@link #MAGIC} and a {@link Hello}, and waits for the answer. These
- * records must never change, because they negotiate the version of everything else.
+ * <p>The initiator sends two {@link ScramToken}s if it logs in with a password, then a {@link
+ * Hello}. It precedes each with {@link #MAGIC} and waits for the answer. These records must never
+ * change, because they negotiate the version of everything else.
  */
 sealed interface Handshake {
   /** Negative, so it is not the size of a Kafka request; nor does a TLS record start with it. */
@@ -34,6 +35,12 @@ sealed interface Handshake {
   @Tag(2)
   record Rejection(String reason) implements Handshake {}
 
+  @Tag(3)
+  record ScramToken(String mechanism, byte[] token) implements Handshake {}
+
+  @Tag(4)
+  record ScramChallenge(byte[] token) implements Handshake {}
+
   /** The sender's end of the connection. */
   record Endpoint(@Nullable NodeIdentity node, int loopIndex, int loopCount) {
     public Endpoint {
@@ -42,15 +49,15 @@ sealed interface Handshake {
       }
     }
 
-    Peer createPeer() {
-      return new Peer(node, Peer.ANONYMOUS, loopIndex, loopCount);
+    Peer createPeer(@Nullable String principal) {
+      return new Peer(node, principal == null ? Peer.ANONYMOUS : principal, loopIndex, loopCount);
     }
   }
 
   default ByteBuf encodeFrame() {
     byte[] bytes = CODEC.encode(this);
     ByteBuf frame = Unpooled.buffer();
-    if (this instanceof Hello) {
+    if (this instanceof Hello || this instanceof ScramToken) {
       frame.writeInt(MAGIC);
     }
     return frame.writeInt(bytes.length).writeBytes(bytes);

@@ -23,10 +23,13 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.security.Credentials;
+import io.verdict.protocol.transaction.Limits;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A connection of the native protocol. It holds no buffer while it is idle. */
@@ -34,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MIN_SEND_BUFFER_BYTES = 1024;
+
+  /** A write of the largest batch. */
+  private static final int MAX_CLIENT_FRAME_BYTES = Limits.MAX_BATCH_BYTES + 1024;
 
   private static final WriteBufferWaterMark SEND_LIMIT =
       new WriteBufferWaterMark(TransportRules.MAX_UNSENT_BYTES, TransportRules.MAX_UNSENT_BYTES);
@@ -43,6 +49,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Runnable flushTask = this::flushSendBuffer;
   private @Nullable Channel channel;
   private @Nullable Peer peer;
+  private @Nullable Initiator initiator;
+
+  /** Not null if the peer is a client of this node. */
+  private @Nullable ClientLimits clientLimits;
+
+  private long chargedBytes;
   private EventLoop.@Nullable Timer handshakeTimer;
 
   /** The frames of this iteration, or those that wait for the handshake. */
@@ -59,26 +71,35 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   static Connection connect(
-      NettyLoop loop, Address address, int groupId, ConnectionHandler handler) {
+      NettyLoop loop,
+      Address address,
+      int groupId,
+      ConnectionHandler handler,
+      @Nullable Credentials credentials) {
     NettyConnection connection = new NettyConnection(loop, handler);
     connection.handshakeTimer =
         loop.schedule(
             TransportRules.HANDSHAKE_TIMEOUT_NANOS,
             () -> connection.abort(CloseReason.LOST, "Handshake with " + address + " timed out"));
-    Handshake hello =
+    Handshake.Hello hello =
         new Handshake.Hello(
             Handshake.MIN_WIRE_VERSION,
             Handshake.MAX_WIRE_VERSION,
             loop.network.describeEndpoint(loop),
             groupId);
+    Initiator initiator = new Initiator(loop, address, credentials, hello, connection::abort);
+    connection.initiator = initiator;
     loop.network.resolveAddress(
-        address, resolved -> loop.execute(() -> connection.connectChannel(resolved, hello)));
+        address, resolved -> loop.execute(() -> connection.connectChannel(resolved, initiator)));
     return connection;
   }
 
   /** Takes over an accepted channel whose handshake has succeeded. */
   static void accept(NettyLoop loop, Channel channel, Peer peer, ConnectionHandler handler) {
     NettyConnection connection = new NettyConnection(loop, handler);
+    if (peer.node() == null) {
+      connection.clientLimits = loop.network.getClientLimits();
+    }
     connection.attachChannel(channel);
     connection.completeHandshake(peer);
   }
@@ -168,6 +189,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    super.channelReadComplete(context);
+    chargeBuffers();
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     abort(CloseReason.LOST, "Closed by the remote end");
     super.channelInactive(context);
@@ -175,10 +202,15 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abort(CloseReason.LOST, cause.toString());
+    // In TLS 1.3 the acceptor's refusal of a certificate arrives after the initiator's handshake.
+    if (peer == null && cause.getCause() instanceof SSLException failure) {
+      abort(CloseReason.REJECTED, "TLS handshake failed: " + failure.getMessage());
+    } else {
+      abort(CloseReason.LOST, cause.toString());
+    }
   }
 
-  private void connectChannel(InetSocketAddress address, Handshake hello) {
+  private void connectChannel(InetSocketAddress address, Initiator handshake) {
     if (closed) {
       return;
     }
@@ -201,7 +233,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
         .addListener(
             result -> {
               if (result.isSuccess()) {
-                newChannel.writeAndFlush(hello.encodeFrame(), newChannel.voidPromise());
+                handshake.startHandshake(newChannel);
               } else {
                 abort(
                     classifyConnectFailure(result.cause()),
@@ -229,7 +261,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       return false;
     }
     int frameBytes = input.getInt(input.readerIndex());
-    int maxFrameBytes = peer == null ? Handshake.MAX_FRAME_BYTES : Network.MAX_MESSAGE_BYTES;
+    int maxFrameBytes =
+        peer == null
+            ? Handshake.MAX_FRAME_BYTES
+            : clientLimits == null ? Network.MAX_MESSAGE_BYTES : MAX_CLIENT_FRAME_BYTES;
     if (frameBytes < 0 || frameBytes > maxFrameBytes) {
       abort(
           CloseReason.LOST,
@@ -252,13 +287,43 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       loop.countReceivedMessage();
       handler.onMessage(this, message);
     } else if (value instanceof Handshake.Acceptance acceptance) {
-      completeHandshake(acceptance.endpoint().createPeer());
+      receiveAcceptance(acceptance);
+    } else if (value instanceof Handshake.ScramChallenge challenge) {
+      requireNonNull(initiator).receiveChallenge(requireNonNull(channel), challenge.token());
     } else if (value instanceof Handshake.Rejection rejection) {
       abort(CloseReason.REJECTED, rejection.reason());
     } else {
       abort(CloseReason.LOST, "The remote end may not send " + value.getClass().getName());
     }
     return true;
+  }
+
+  private void receiveAcceptance(Handshake.Acceptance acceptance) {
+    Channel openChannel = requireNonNull(channel);
+    String defect = requireNonNull(initiator).findAcceptorDefect(openChannel);
+    initiator = null;
+    if (defect != null) {
+      abort(CloseReason.REJECTED, defect);
+    } else {
+      completeHandshake(
+          acceptance.endpoint().createPeer(loop.findCertificatePrincipal(openChannel)));
+    }
+  }
+
+  /** Charges a client's buffers to the node's limit, and closes it if they grow beyond that. */
+  private void chargeBuffers() {
+    if (clientLimits == null) {
+      return;
+    }
+    long byteCount =
+        closed
+            ? 0
+            : Math.max(0, actualReadableBytes() + getUnsentBytes() - ClientLimits.UNCHARGED_BYTES);
+    long byteDelta = byteCount - chargedBytes;
+    chargedBytes = byteCount;
+    if (byteDelta != 0 && !clientLimits.chargeBytes(byteDelta)) {
+      abort(CloseReason.LOST, "The node's buffers for clients are full");
+    }
   }
 
   private void completeHandshake(Peer remotePeer) {
@@ -282,6 +347,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       sendBuffer = null;
       previousFlushBytes = frames.readableBytes();
       channel.writeAndFlush(frames, channel.voidPromise());
+      chargeBuffers();
+      if (chargedBytes > 0 && getUnsentBytes() > 0) {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(unused -> chargeBuffers());
+      }
     }
   }
 
@@ -299,6 +368,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
     closed = true;
     cancelHandshakeTimer();
+    chargeBuffers();
     if (sendBuffer != null) {
       sendBuffer.release();
       sendBuffer = null;

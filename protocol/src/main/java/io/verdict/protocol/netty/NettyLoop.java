@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.verdict.protocol.codec.ByteWriter;
@@ -12,6 +13,8 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.security.Authenticator;
+import io.verdict.protocol.security.Credentials;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -20,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An event loop on its own thread, which drives Netty's I/O and timers. */
 public final class NettyLoop implements EventLoop {
@@ -114,8 +118,39 @@ public final class NettyLoop implements EventLoop {
 
   @Override
   public Connection connect(Address address, int groupId, ConnectionHandler handler) {
+    Authenticator authenticator = getAuthenticator();
+    return connect(
+        address,
+        groupId,
+        handler,
+        authenticator == null ? null : new Credentials(authenticator.getTls(), null));
+  }
+
+  Connection connect(
+      Address address, int groupId, ConnectionHandler handler, @Nullable Credentials credentials) {
     checkThread();
-    return NettyConnection.connect(this, address, groupId, handler);
+    return NettyConnection.connect(this, address, groupId, handler, credentials);
+  }
+
+  /** Returns a view of this loop that opens its connections with {@code credentials}, if any. */
+  public EventLoop withCredentials(@Nullable Credentials credentials) {
+    return credentials == null ? this : new AuthenticatedLoop(this, credentials);
+  }
+
+  /** Returns null unless this is a loop of a node that authenticates its peers. */
+  public @Nullable Authenticator getAuthenticator() {
+    return network.getAuthenticator();
+  }
+
+  /**
+   * Returns the principal of the certificate that the peer of {@code channel} presented, or null.
+   */
+  public @Nullable String findCertificatePrincipal(Channel channel) {
+    Authenticator authenticator = getAuthenticator();
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return authenticator == null || tls == null
+        ? null
+        : authenticator.findCertificatePrincipal(tls.engine().getSession());
   }
 
   /** Flushes {@code channel} at the end of this iteration. Repeated calls are cheap. */

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.protocol.message.MessageCodec;
@@ -16,6 +17,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.security.Authenticator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +47,9 @@ public final class NettyNetwork implements Network {
   private final List<NettyLoop> loops = new ArrayList<>();
   private final Consumer<Throwable> fatalErrorHandler;
   private final ThreadPoolExecutor resolver;
+  private final ThreadPoolExecutor handshakeExecutor;
+  private volatile @Nullable Authenticator authenticator;
+  private volatile ClientLimits clientLimits = new ClientLimits(Integer.MAX_VALUE, Long.MAX_VALUE);
   private volatile @Nullable NodeIdentity identity;
   private volatile KafkaChannelHandler kafkaHandler = (channel, loopIndex, loop) -> channel.close();
 
@@ -81,6 +87,17 @@ public final class NettyNetwork implements Network {
             new DefaultThreadFactory(name + "-resolver", true),
             new ThreadPoolExecutor.DiscardPolicy());
     resolver.allowCoreThreadTimeOut(true);
+    // A connection has at most one task here, so the connection limits bound the queue.
+    handshakeExecutor =
+        new ThreadPoolExecutor(
+            loopCount,
+            loopCount,
+            10,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name + "-handshake", true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    handshakeExecutor.allowCoreThreadTimeOut(true);
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       loops.add(
           new NettyLoop(this, loopIndex, name + "-loop-" + loopIndex, maxPacingInterval.toNanos()));
@@ -96,6 +113,17 @@ public final class NettyNetwork implements Network {
   @Override
   public void setLocalIdentity(@Nullable NodeIdentity identity) {
     this.identity = identity;
+  }
+
+  /**
+   * Requires TLS and authentication on all later connections, unless {@code authenticator} is null.
+   */
+  public void setAuthenticator(@Nullable Authenticator authenticator) {
+    this.authenticator = authenticator;
+  }
+
+  public void setClientLimits(ClientLimits clientLimits) {
+    this.clientLimits = clientLimits;
   }
 
   /** Serves the Kafka protocol on every listener. Until then, such connections are closed. */
@@ -142,10 +170,30 @@ public final class NettyNetwork implements Network {
   @Override
   public void close() {
     resolver.shutdownNow();
+    handshakeExecutor.shutdownNow();
     loops.forEach(NettyLoop::requestStop);
     if (loops.stream().noneMatch(NettyLoop::isCurrentThread)) {
       loops.forEach(NettyLoop::waitUntilStopped);
     }
+  }
+
+  @Nullable Authenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  ClientLimits getClientLimits() {
+    return clientLimits;
+  }
+
+  /**
+   * Keeps public-key operations off the loops, where a burst of reconnects would delay heartbeats.
+   */
+  SslHandler createTlsHandler(SSLEngine engine) {
+    return new SslHandler(engine, handshakeExecutor);
+  }
+
+  void runHandshakeTask(Runnable task) {
+    handshakeExecutor.execute(task);
   }
 
   NettyLoop getLoopOfGroup(int groupId) {
@@ -198,6 +246,10 @@ public final class NettyNetwork implements Network {
       } catch (ChannelException failure) {
         channel.unsafe().closeForcibly();
         return;
+      }
+      Authenticator required = authenticator;
+      if (required != null) {
+        channel.pipeline().addLast(new TlsAcceptor(NettyNetwork.this, required.getTls()));
       }
       channel.pipeline().addLast(new ProtocolDetector(loop, handlerForLoop));
       loop.ioLoop.register(channel);

@@ -5,43 +5,70 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.security.Authenticator;
+import io.verdict.protocol.security.ScramExchange;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import javax.security.sasl.SaslException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads the first bytes of an accepted channel, and replaces itself with the right protocol. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel.
 final class ProtocolDetector extends ByteToMessageDecoder {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ProtocolDetector.class);
+  private static final ThrottledLog REJECTIONS = new ThrottledLog(ProtocolDetector.class);
 
   /** Long, because a Kafka consumer sends its first request only when the application polls. */
   private static final long DETECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  private static final long OVERLOADED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   private final NettyLoop loop;
   private final IntFunction<ConnectionHandler> handlerForLoop;
+  private final ClientLimits limits;
   private EventLoop.@Nullable Timer detectionTimer;
+  private @Nullable ScramExchange scram;
+  private boolean rejected;
 
   ProtocolDetector(NettyLoop loop, IntFunction<ConnectionHandler> handlerForLoop) {
     this.loop = loop;
     this.handlerForLoop = handlerForLoop;
+    this.limits = loop.network.getClientLimits();
+  }
+
+  /** Tells the initiator why its handshake failed, and closes the channel. */
+  static void rejectChannel(Channel channel, String reason) {
+    logRejection(channel, reason);
+    channel
+        .writeAndFlush(new Handshake.Rejection(reason).encodeFrame())
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static void logRejection(Channel channel, String reason) {
+    REJECTIONS.logEvent(
+        () -> "Rejected a connection from " + channel.remoteAddress() + ": " + reason);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    detectionTimer = loop.schedule(DETECTION_TIMEOUT_NANOS, context::close);
+    // The peer may be a node, which the limit must not exclude, so it only shortens the timeout.
+    long timeoutNanos =
+        limits.beginHandshake() ? DETECTION_TIMEOUT_NANOS : OVERLOADED_TIMEOUT_NANOS;
+    detectionTimer = loop.schedule(timeoutNanos, context::close);
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
+    limits.endHandshake();
     if (detectionTimer != null) {
       detectionTimer.cancel();
     }
@@ -49,16 +76,31 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOGGER.debug("Closing {} before its handshake: {}", context.channel(), cause.toString());
+    // The message of this exception dumps the bytes received, which may include a password.
+    if (cause.getCause() instanceof NotSslRecordException) {
+      logRejection(context.channel(), "The node requires TLS");
+    } else if (!(cause instanceof IOException)) {
+      logRejection(context.channel(), String.valueOf(cause.getMessage()));
+    }
     context.close();
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-    if (input.readableBytes() < Integer.BYTES || !context.channel().isActive()) {
+    if (rejected || !context.channel().isActive()) {
+      input.skipBytes(input.readableBytes());
+      return;
+    }
+    if (input.readableBytes() < Integer.BYTES) {
       return;
     }
     if (input.getInt(input.readerIndex()) != Handshake.MAGIC) {
+      if (!limits.admitConnection(context.channel())) {
+        rejected = true;
+        logRejection(context.channel(), limits.describeConnectionLimit());
+        context.close();
+        return;
+      }
       loop.runGuarded(() -> loop.network.acceptKafkaChannel(context.channel(), loop));
       // Removal passes the buffered bytes to the handlers that were just added.
       context.pipeline().remove(this);
@@ -76,17 +118,70 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     }
     Handshake handshake =
         Handshake.CODEC.decode(input.skipBytes(PREFIX_BYTES).readSlice(frameBytes));
-    if (!(handshake instanceof Handshake.Hello hello) || input.isReadable()) {
-      throw new MalformedDataException("Expected a Hello frame and nothing after it");
+    if (input.isReadable()) {
+      throw new MalformedDataException("Expected nothing after a handshake frame");
+    }
+    try {
+      if (handshake instanceof Handshake.ScramToken token) {
+        context.writeAndFlush(answerToken(token).encodeFrame());
+      } else if (handshake instanceof Handshake.Hello hello) {
+        acceptHello(context, hello, authenticatePeer(context.channel(), hello));
+      } else {
+        throw new MalformedDataException("Expected a ScramToken or Hello frame");
+      }
+    } catch (SaslException failure) {
+      rejected = true;
+      rejectChannel(context.channel(), String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private Handshake answerToken(Handshake.ScramToken token) throws SaslException {
+    Authenticator authenticator = loop.getAuthenticator();
+    if (authenticator == null) {
+      throw new SaslException("The node's security.protocol is PLAINTEXT");
+    }
+    if (!authenticator.isReady(loop.loopIndex)) {
+      throw new SaslException("The node has not received the SCRAM users yet");
+    }
+    if (scram == null) {
+      scram = authenticator.startExchange(loop.loopIndex, token.mechanism());
+    }
+    return new Handshake.ScramChallenge(scram.evaluateToken(token.token()));
+  }
+
+  private Peer authenticatePeer(Channel channel, Handshake.Hello hello) throws SaslException {
+    Authenticator authenticator = loop.getAuthenticator();
+    if (authenticator == null) {
+      return hello.endpoint().createPeer(null);
+    }
+    String principal =
+        scram != null ? scram.getPrincipal() : loop.findCertificatePrincipal(channel);
+    if (principal == null) {
+      throw new SaslException(
+          "Authentication failed: neither a SCRAM login nor a trusted certificate that maps to a principal");
+    }
+    if (hello.endpoint().node() != null
+        && (scram != null || !authenticator.isNodePrincipal(principal))) {
+      throw new SaslException(
+          principal + " claims to be a node, but has no certificate in node.principals");
+    }
+    return hello.endpoint().createPeer(principal);
+  }
+
+  private void acceptHello(ChannelHandlerContext context, Handshake.Hello hello, Peer peer) {
+    if (peer.node() == null && !limits.admitConnection(context.channel())) {
+      rejected = true;
+      rejectChannel(context.channel(), limits.describeConnectionLimit());
+      return;
     }
     context.channel().config().setAutoRead(false);
     context.pipeline().remove(this);
-    moveChannel(context.channel(), hello);
+    moveChannel(context.channel(), hello, peer);
   }
 
-  private void moveChannel(Channel channel, Handshake.Hello hello) {
+  private void moveChannel(Channel channel, Handshake.Hello hello, Peer peer) {
     NettyLoop targetLoop = loop.network.getLoopOfGroup(hello.groupId());
-    Runnable answer = () -> targetLoop.execute(() -> answerHello(targetLoop, channel, hello));
+    Runnable answer = () -> targetLoop.execute(() -> answerHello(targetLoop, channel, hello, peer));
     if (targetLoop == loop) {
       answer.run();
     } else {
@@ -98,7 +193,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     }
   }
 
-  private void answerHello(NettyLoop targetLoop, Channel channel, Handshake.Hello hello) {
+  private void answerHello(
+      NettyLoop targetLoop, Channel channel, Handshake.Hello hello, Peer peer) {
     Handshake.Endpoint endpoint = targetLoop.network.describeEndpoint(targetLoop);
     int wireVersion = Math.min(hello.maxWireVersion(), Handshake.MAX_WIRE_VERSION);
     String conflict =
@@ -111,18 +207,12 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                     Handshake.MAX_WIRE_VERSION)
             : TransportRules.findIdentityConflict(endpoint.node(), hello.endpoint().node());
     if (conflict != null) {
-      channel
-          .writeAndFlush(new Handshake.Rejection(conflict).encodeFrame())
-          .addListener(ChannelFutureListener.CLOSE);
+      rejectChannel(channel, conflict);
       return;
     }
     channel.writeAndFlush(new Handshake.Acceptance(wireVersion, endpoint).encodeFrame());
     if (channel.isActive()) {
-      NettyConnection.accept(
-          targetLoop,
-          channel,
-          hello.endpoint().createPeer(),
-          handlerForLoop.apply(targetLoop.loopIndex));
+      NettyConnection.accept(targetLoop, channel, peer, handlerForLoop.apply(targetLoop.loopIndex));
       channel.config().setAutoRead(true);
     }
   }

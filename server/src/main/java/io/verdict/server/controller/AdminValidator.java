@@ -75,7 +75,7 @@ final class AdminValidator {
                     reassign.partitionIndex(),
                     Arrays.toString(reassign.targetNodeIds()))
             : operation.toString();
-    return text.replaceAll("\\s+", " ");
+    return text.replaceAll("[\\s\\p{Cc}]+", " ");
   }
 
   /** Returns the changes, at least one, that perform {@code operation}. */
@@ -95,6 +95,8 @@ final class AdminValidator {
               new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
     } else if (operation instanceof ReassignPartition reassign) {
       return reassignPartition(reassign);
+    } else if (operation instanceof AdminOperation.AccessOperation access) {
+      return List.of(AccessValidator.createChange(metadata.getAccess(), access));
     } else if (operation instanceof DrainBroker drain) {
       return drainBroker(drain);
     } else if (operation instanceof UnregisterBroker unregister) {
@@ -306,7 +308,7 @@ final class AdminValidator {
     }
   }
 
-  private static void checkLimit(String subject, long count, int limit) throws Rejection {
+  static void checkLimit(String subject, long count, int limit) throws Rejection {
     if (count > limit) {
       throw new Rejection(
           ErrorCode.LIMIT_EXCEEDED,

@@ -59,7 +59,9 @@ public final class Controller {
     this.config = config;
     EventLoop loop = context.loop();
     liveness = new BrokerLiveness(loop, state.getImage(), config, this::onLivenessChange);
-    publisher = new MetadataPublisher(loop, state.getImage(), leaderships);
+    publisher =
+        new MetadataPublisher(
+            loop, state.getImage(), leaderships, context.authorizer().getPolicy());
     leadershipListener = leaderships.createListener(loop);
     replica =
         host.openReplica(GroupIds.METADATA, initialVoters, MetadataStateMachine::new).ownReplica;

@@ -10,6 +10,11 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
+import io.verdict.server.security.AccessPolicy;
+import io.verdict.server.security.Authorizer;
+import io.verdict.server.security.MetadataFilter;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,20 +31,35 @@ final class MetadataPublisher {
     boolean followsMetadata;
     long metadataVersion;
     long nextAnnouncementNanos;
+
+    /** Set when its metadata may have been filtered by another controller's super users. */
+    boolean needsSnapshot;
   }
+
+  /** Clients with equal views get equal updates. {@code principal} is empty if unrestricted. */
+  private record ClientView(String principal, long baseVersion) {}
 
   private final EventLoop loop;
   private final MetadataImage image;
   private final LeadershipRegistry registry;
   private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
   private final TreeMap<Long, MetadataUpdate> deltasByBaseVersion = new TreeMap<>();
+  private final Authorizer authorizer;
+  private final Map<ClientView, MetadataUpdate> clientUpdates = new HashMap<>();
+  private long clientUpdatesVersion;
+
+  /** The latest version that can have changed which partitions a restricted client sees. */
+  private long visibilityVersion;
+
   private long deltaBytes;
   private @Nullable MetadataUpdate snapshot;
   private List<Leadership> leaderships = List.of();
   private boolean publishScheduled;
 
-  MetadataPublisher(EventLoop loop, MetadataImage image, LeadershipRegistry registry) {
+  MetadataPublisher(
+      EventLoop loop, MetadataImage image, LeadershipRegistry registry, AccessPolicy policy) {
     this.loop = loop;
+    this.authorizer = new Authorizer(policy, image);
     this.image = image;
     this.registry = registry;
     registry.setGainListener(() -> loop.execute(this::publishDue));
@@ -49,6 +69,8 @@ final class MetadataPublisher {
     Subscriber subscriber = subscribers.computeIfAbsent(connection, unused -> new Subscriber());
     subscriber.followsMetadata = request.followMetadata();
     subscriber.metadataVersion = request.metadataVersion();
+    subscriber.needsSnapshot =
+        authorizer.getPolicy().enforced() && connection.getPeer().node() == null;
     subscriber.nextAnnouncementNanos = 0;
     publishTo(connection, subscriber, loop.getMonotonicNanos());
   }
@@ -63,6 +85,9 @@ final class MetadataPublisher {
     deltasByBaseVersion.put(
         baseVersion, new MetadataUpdate(baseVersion, image.getVersion(), bytes));
     deltaBytes += bytes.length;
+    if (MetadataFilter.changesVisibility(delta)) {
+      visibilityVersion = image.getVersion();
+    }
     while (deltasByBaseVersion.size() > MAX_DELTA_COUNT || deltaBytes > MAX_DELTA_BYTES) {
       deltaBytes -= deltasByBaseVersion.pollFirstEntry().getValue().delta().length;
     }
@@ -91,6 +116,7 @@ final class MetadataPublisher {
           }
           publishTo(connection, subscriber, nowNanos);
         });
+    clientUpdates.clear();
   }
 
   private static boolean containsTerm(List<Leadership> leaderships, Leadership expected) {
@@ -109,14 +135,36 @@ final class MetadataPublisher {
     while (subscriber.followsMetadata
         && subscriber.metadataVersion < image.getVersion()
         && connection.isWritable()) {
+      Peer peer = connection.getPeer();
+      boolean restricted = peer.node() == null && !authorizer.isUnrestricted(peer.principal());
+      boolean needsSnapshot =
+          subscriber.needsSnapshot
+              || subscriber.metadataVersion == 0
+              || (restricted && subscriber.metadataVersion < visibilityVersion);
       MetadataUpdate delta =
-          subscriber.metadataVersion == 0
-              ? null
-              : deltasByBaseVersion.get(subscriber.metadataVersion);
+          needsSnapshot ? null : deltasByBaseVersion.get(subscriber.metadataVersion);
       MetadataUpdate update = delta != null ? delta : getSnapshot();
-      connection.send(update);
+      connection.send(
+          peer.node() == null ? filterUpdate(update, peer.principal(), restricted) : update);
+      subscriber.needsSnapshot = false;
       subscriber.metadataVersion = update.version();
     }
+  }
+
+  private MetadataUpdate filterUpdate(MetadataUpdate update, String principal, boolean restricted) {
+    if (clientUpdatesVersion != image.getVersion()) {
+      clientUpdatesVersion = image.getVersion();
+      clientUpdates.clear();
+    }
+    return clientUpdates.computeIfAbsent(
+        new ClientView(restricted ? principal : "", update.baseVersion()),
+        unused -> {
+          MetadataDelta visible =
+              new MetadataFilter(authorizer, image, principal)
+                  .filterDelta(MetadataDelta.CODEC.decode(update.delta()));
+          return new MetadataUpdate(
+              update.baseVersion(), update.version(), MetadataDelta.CODEC.encode(visible));
+        });
   }
 
   private MetadataUpdate getSnapshot() {

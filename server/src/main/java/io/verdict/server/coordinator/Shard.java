@@ -59,7 +59,10 @@ final class Shard implements StateMachine {
     // A decision is final, so any replica may serve it. Its absence here proves nothing.
     TransactionId id = request.id();
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
-    Decision decision = epoch == null ? null : epoch.getHeapDecision(id.sequence());
+    boolean readable =
+        epoch != null
+            && request.getAccessError(epoch.getPrincipal(), context.authorizer()) == ErrorCode.NONE;
+    Decision decision = epoch != null && readable ? epoch.getHeapDecision(id.sequence()) : null;
     if (decision != null) {
       request.requester().sendDecision(id, decision, getLogTimeMillis());
     } else {

@@ -4,13 +4,15 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.security.Authorizer;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class TransactionManager {
   private final LeaderLog log;
   private final KeyManager keys;
   private final ClusterView cluster;
+  private final Authorizer authorizer;
   private final int maxPendingRequests;
   private final Map<TransactionId, PendingDecision> pendingDecisions = new HashMap<>();
 
@@ -36,6 +39,9 @@ final class TransactionManager {
 
   private int inquirerCount;
   private int pendingCommitCount;
+
+  /** A decision of a closed epoch, and the principal that opened that epoch. */
+  private record ClosedDecision(String owner, Decision decision) {}
 
   /** A transaction whose key is being read or whose record is uncommitted. */
   private static final class PendingDecision {
@@ -67,12 +73,14 @@ final class TransactionManager {
       LeaderLog log,
       KeyManager keys,
       ClusterView cluster,
+      Authorizer authorizer,
       CoordinatorConfig config) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.keys = keys;
     this.cluster = cluster;
+    this.authorizer = authorizer;
     this.maxPendingRequests = config.maxPendingRequests();
   }
 
@@ -89,6 +97,9 @@ final class TransactionManager {
   private void handleRequest(TransactionRequest request, boolean confirmed) {
     TransactionId id = request.id();
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    if (epoch != null && !admitRequest(request, epoch.getPrincipal())) {
+      return;
+    }
     if (epoch == null || epoch.isStored(id.sequence())) {
       readDecision(request, epoch != null, confirmed);
       return;
@@ -102,7 +113,7 @@ final class TransactionManager {
     if (pending != null) {
       pending.addRequest(request);
     } else if (request.commit() || request.abortReason() != null) {
-      startDecision(request, epoch);
+      startDecision(request);
     } else if (request.requester().isPartition()) {
       addInquirer(request);
     } else {
@@ -121,12 +132,35 @@ final class TransactionManager {
           schema -> schema.getStoredDecision(id), decision -> sendDecision(request, decision));
     } else {
       store.runQuery(
-          schema -> schema.getClosedEpochDecision(id),
+          schema -> readClosedDecision(schema, id),
           found ->
               found.ifPresentOrElse(
-                  decision -> sendDecision(request, decision),
+                  closed -> {
+                    if (admitRequest(request, closed.owner())) {
+                      sendDecision(request, closed.decision());
+                    }
+                  },
                   () -> reportAbsence(request, ErrorCode.UNKNOWN_PRODUCER, confirmed)));
     }
+  }
+
+  private static Optional<ClosedDecision> readClosedDecision(StoreSchema schema, TransactionId id)
+      throws IOException {
+    ProducerEpoch epoch = schema.getClosedEpoch(id.producerId(), id.epoch());
+    return epoch == null
+        ? Optional.empty()
+        : schema
+            .getClosedEpochDecision(id)
+            .map(decision -> new ClosedDecision(epoch.getPrincipal(), decision));
+  }
+
+  /** Answers with an error, and returns false, unless the requester is authorized. */
+  private boolean admitRequest(TransactionRequest request, String owner) {
+    ErrorCode error = request.getAccessError(owner, authorizer);
+    if (error != ErrorCode.NONE) {
+      sendUndecided(request, error);
+    }
+    return error == ErrorCode.NONE;
   }
 
   /** A deposed leader lacks its successor's entries, so it must not report what it cannot find. */
@@ -142,8 +176,8 @@ final class TransactionManager {
     }
   }
 
-  private void startDecision(TransactionRequest request, ProducerEpoch epoch) {
-    ErrorCode error = request.commit() ? getCommitError(request, epoch) : getAbortError();
+  private void startDecision(TransactionRequest request) {
+    ErrorCode error = request.commit() ? getCommitError() : getAbortError();
     if (error != ErrorCode.NONE) {
       sendUndecided(request, error);
       return;
@@ -156,12 +190,7 @@ final class TransactionManager {
     prepareDecision(pending);
   }
 
-  private ErrorCode getCommitError(TransactionRequest request, ProducerEpoch epoch) {
-    // A node commits on behalf of a Kafka client that it has authorized itself.
-    Peer peer = request.requester().connection().getPeer();
-    if (peer.node() == null && !peer.principal().equals(epoch.getPrincipal())) {
-      return ErrorCode.NOT_AUTHORIZED;
-    }
+  private ErrorCode getCommitError() {
     ErrorCode error = log.getAdmissionError();
     boolean overloaded = pendingCommitCount >= maxPendingRequests || store.isBacklogged();
     return error == ErrorCode.NONE && overloaded ? ErrorCode.OVERLOADED : error;

@@ -7,10 +7,14 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,5 +90,22 @@ record TransactionRequest(
     boolean validReason =
         abortReason != AbortReason.DUPLICATE_KEY && abortReason != AbortReason.KEY_CLOSED;
     return validId && validKey && validReason ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST;
+  }
+
+  /** Returns NONE if the requester may make this request about a transaction of {@code owner}. */
+  ErrorCode getAccessError(String owner, Authorizer authorizer) {
+    Peer peer = requester.connection().getPeer();
+    // A node acts for a partition, or for a client that it has authorized itself.
+    if (peer.node() != null || peer.principal().equals(owner)) {
+      return ErrorCode.NONE;
+    }
+    if (commit || (abortReason != null && abortReason != AbortReason.RESOLVED)) {
+      return ErrorCode.NOT_AUTHORIZED;
+    }
+    return authorizer.authorizeRequest(
+        peer.principal(),
+        abortReason == null ? Operation.DESCRIBE : Operation.RESOLVE,
+        ResourceType.TRANSACTION_OWNER,
+        owner);
   }
 }

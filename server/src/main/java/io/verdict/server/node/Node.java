@@ -27,6 +27,9 @@ import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.Worker;
+import io.verdict.server.security.AccessPolicy;
+import io.verdict.server.security.Authorizer;
+import io.verdict.server.security.MessageGuard;
 import io.verdict.server.wal.NodeStorage;
 import java.io.IOException;
 import java.util.List;
@@ -45,6 +48,7 @@ public final class Node {
   private final NodeConfig config;
   private final ComponentConfigs components;
   private final NodeEnvironment environment;
+  private final AccessPolicy accessPolicy;
   private final List<EventLoop> loops;
   private final DataDirectory directory;
   private final WitnessStore witnesses;
@@ -56,11 +60,16 @@ public final class Node {
   private final AtomicInteger startedLoopCount = new AtomicInteger();
   private final CompletableFuture<List<NodeLoop>> servingLoops = new CompletableFuture<>();
 
-  private Node(NodeConfig config, ComponentConfigs components, NodeEnvironment environment)
+  private Node(
+      NodeConfig config,
+      ComponentConfigs components,
+      NodeEnvironment environment,
+      AccessPolicy accessPolicy)
       throws IOException {
     this.config = config;
     this.components = components;
     this.environment = environment;
+    this.accessPolicy = accessPolicy;
     loops = environment.network().getLoops();
     directory =
         new DataDirectory(
@@ -81,7 +90,17 @@ public final class Node {
   public static Node startNode(
       NodeConfig config, ComponentConfigs components, NodeEnvironment environment)
       throws IOException {
-    Node node = new Node(config, components, environment);
+    return startNode(config, components, environment, AccessPolicy.UNRESTRICTED);
+  }
+
+  /** Starts a node whose network authenticates its clients. */
+  public static Node startNode(
+      NodeConfig config,
+      ComponentConfigs components,
+      NodeEnvironment environment,
+      AccessPolicy accessPolicy)
+      throws IOException {
+    Node node = new Node(config, components, environment, accessPolicy);
     node.startCheck();
     return node;
   }
@@ -154,8 +173,12 @@ public final class Node {
     MessageDispatcher dispatcher = new MessageDispatcher();
     ClusterClient cluster =
         new ClusterClient(loop, description, dispatcher, ClusterClient.Role.NODE);
+    Authorizer authorizer = new Authorizer(accessPolicy, cluster.getMetadata());
+    if (accessPolicy.enforced()) {
+      dispatcher.setClientGuard(new MessageGuard(authorizer, cluster.getMetadata())::admitMessage);
+    }
     LoopContext context =
-        new LoopContext(identity, loop, loopIndex, loops.size(), dispatcher, cluster);
+        new LoopContext(identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer);
     DiscoveryHandler.register(context);
     dispatcher.register(
         GetNodeStatus.class,

@@ -2,6 +2,7 @@ package io.verdict.server.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
+import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.coordinator.KeyValueStore;
@@ -11,6 +12,8 @@ import io.verdict.server.kafka.NettyKafkaTransport;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.runtime.ThreadWorkerFactory;
+import io.verdict.server.security.AccessPolicy;
+import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -36,10 +39,19 @@ public final class ServerProcess {
   /** Starts the node; a relative {@code data.dir} is resolved against {@code baseDirectory}. */
   public ServerProcess(Settings settings, Path baseDirectory) throws IOException {
     NodeConfig config = NodeConfig.parseSettings(settings);
-    SecuritySettings.checkListener(settings, config.listener());
+    SecuritySettings security = new SecuritySettings(settings, baseDirectory);
+    security.checkListener(config.listener());
+    AccessPolicy accessPolicy = security.createPolicy();
+    NodeAuthenticator authenticator = security.createAuthenticator();
+    ClientLimits clientLimits =
+        new ClientLimits(
+            settings.getInteger(Setting.MAX_CONNECTIONS, 1, Integer.MAX_VALUE),
+            Runtime.getRuntime().maxMemory() / 4);
     int loopCount = getLoopCount(settings);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);
+    network.setAuthenticator(authenticator);
+    network.setClientLimits(clientLimits);
     NodeEnvironment environment =
         new NodeEnvironment(
             network,
@@ -48,7 +60,17 @@ public final class ServerProcess {
             createStoreFactory(config, disk.getRoot()),
             new SecureRandom(),
             ServerProcess::getCpuNanos);
-    node = Node.startNode(config, ComponentConfigs.DEFAULT, environment);
+    node = Node.startNode(config, ComponentConfigs.DEFAULT, environment, accessPolicy);
+    if (authenticator != null) {
+      var unused =
+          node.getServingLoops()
+              .thenAccept(
+                  loops ->
+                      authenticator.setMetadata(
+                          loops.stream()
+                              .map(loop -> loop.context().cluster().getMetadata())
+                              .toList()));
+    }
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
   }
 

@@ -12,6 +12,26 @@ public enum Setting {
       null, "The data directory, relative to the configuration file. It is created if absent."),
   LISTENER("127.0.0.1:9092", "The address for nodes, native clients and Kafka clients."),
   ADVERTISED_LISTENER("", "The address by which others reach this node. Empty means `listener`."),
+  SECURITY_PROTOCOL(
+      "PLAINTEXT",
+      "`PLAINTEXT`; `SSL`, where clients need a certificate; or `SASL_SSL`, which also accepts SCRAM."),
+  SSL_KEYSTORE_LOCATION(
+      "", "This node's private key and certificate, relative to the configuration file."),
+  SSL_KEYSTORE_TYPE("PKCS12", "`PKCS12`, `JKS` or `PEM`."),
+  SSL_KEYSTORE_PASSWORD("", "The key store's password. A PEM file has none."),
+  SSL_KEY_PASSWORD("", "The private key's password, if it differs from the key store's."),
+  SSL_TRUSTSTORE_LOCATION("", "The authorities that sign the certificates of nodes and clients."),
+  SSL_TRUSTSTORE_TYPE("PKCS12", "`PKCS12`, `JKS` or `PEM`."),
+  SSL_TRUSTSTORE_PASSWORD("", "The trust store's password. A PEM file has none."),
+  SSL_ENABLED_PROTOCOLS("TLSv1.2,TLSv1.3", "The TLS versions, separated by commas."),
+  SSL_CIPHER_SUITES("", "The cipher suites, separated by commas. Empty means the JVM's default."),
+  SSL_ENDPOINT_IDENTIFICATION_ALGORITHM(
+      "https", "Verifies that other nodes' certificates name their hosts. Empty disables that."),
+  SSL_PRINCIPAL_MAPPING_RULES(
+      "DEFAULT", "Maps a certificate's subject to a user name, in Kafka's syntax."),
+  NODE_PRINCIPALS("", "The certificate principals that may act as nodes, separated by semicolons."),
+  SUPER_USERS("", "The principals that no ACL restricts, separated by semicolons."),
+  MAX_CONNECTIONS("50000", "The limit on native and Kafka client connections to this node."),
   ALLOW_UNAUTHENTICATED(
       "false",
       "Permits a `listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,8 @@ public final class MessageDispatcher implements ConnectionHandler {
   private final Map<Class<?>, BiConsumer<Connection, Message>> handlers = new IdentityHashMap<>();
   private final List<Consumer<Connection>> openListeners = new ArrayList<>();
   private final List<BiConsumer<Connection, CloseReason>> closeListeners = new ArrayList<>();
+
+  private BiPredicate<Connection, Message> clientGuard = (connection, message) -> true;
 
   /** Registers the only handler of a message record, or of every record of a sealed family. */
   public <T extends Message> void register(Class<T> type, BiConsumer<Connection, T> handler) {
@@ -34,6 +38,16 @@ public final class MessageDispatcher implements ConnectionHandler {
     } else {
       InvariantViolation.check(handlers.put(type, handler) == null, "Two handlers for %s", type);
     }
+  }
+
+  /** Makes {@code guard} decide which messages of clients reach their handlers. */
+  public void setClientGuard(BiPredicate<Connection, Message> guard) {
+    clientGuard = guard;
+  }
+
+  /** Returns the message records that have a handler, in no particular order. */
+  public Set<Class<?>> getHandledTypes() {
+    return Set.copyOf(handlers.keySet());
   }
 
   public void addOpenListener(Consumer<Connection> listener) {
@@ -54,7 +68,9 @@ public final class MessageDispatcher implements ConnectionHandler {
     BiConsumer<Connection, Message> handler = handlers.get(message.getClass());
     boolean fromClient = connection.getPeer().node() == null;
     if (handler != null && !(fromClient && message instanceof Message.NodeOnly)) {
-      handler.accept(connection, message);
+      if (!fromClient || clientGuard.test(connection, message)) {
+        handler.accept(connection, message);
+      }
     } else if (fromClient) {
       LOG.info("Closing a client connection: unexpected {}", message.getClass().getSimpleName());
       connection.close();

@@ -1,5 +1,7 @@
 package io.verdict.server.security;
 
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.metadata.AccessMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataImage;
@@ -23,6 +25,7 @@ public final class Authorizer {
   public static final Authorizer UNRESTRICTED =
       new Authorizer(AccessPolicy.UNRESTRICTED, new MetadataImage());
 
+  private static final ThrottledLog DENIALS = new ThrottledLog(Authorizer.class);
   private static final int MAX_CACHED_PRINCIPALS = 10_000;
   private static final int OPERATION_COUNT = Operation.values().length;
   private static final int PERMISSION_COUNT = OPERATION_COUNT * ResourceType.values().length;
@@ -92,6 +95,25 @@ public final class Authorizer {
         && !permission.denied.matchesName(resourceName);
   }
 
+  /** Returns NONE if the operation is allowed, and otherwise {@link #denyRequest}. */
+  public ErrorCode authorizeRequest(
+      String principal, Operation operation, ResourceType type, String resourceName) {
+    return isAllowed(principal, operation, type, resourceName)
+        ? ErrorCode.NONE
+        : denyRequest(principal, operation, type, resourceName);
+  }
+
+  /** Logs a denial and returns its error, which is retriable until the ACLs have arrived. */
+  public ErrorCode denyRequest(
+      String principal, Operation operation, ResourceType type, String resourceName) {
+    if (!isReady()) {
+      return ErrorCode.NO_QUORUM;
+    }
+    DENIALS.logEvent(
+        () -> "Denied %s on %s '%.255s' to %s".formatted(operation, type, resourceName, principal));
+    return ErrorCode.NOT_AUTHORIZED;
+  }
+
   public boolean isAllowedOnCluster(String principal, Operation operation) {
     return isAllowed(principal, operation, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME);
   }
@@ -112,7 +134,7 @@ public final class Authorizer {
         || isAllowed(principal, Operation.CREATE, ResourceType.TOPIC, name);
   }
 
-  private boolean isUnrestricted(String principal) {
+  public boolean isUnrestricted(String principal) {
     return !policy.enforced() || policy.superUsers().contains(principal);
   }
 

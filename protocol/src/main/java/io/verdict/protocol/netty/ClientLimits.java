@@ -1,0 +1,56 @@
+package io.verdict.protocol.netty;
+
+import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds what a node's clients occupy together. Other nodes are exempt, so that clients at the
+ * limit cannot displace replication. It is thread-safe.
+ */
+public final class ClientLimits {
+  /** What a native connection may buffer without being charged. */
+  static final int UNCHARGED_BYTES = 16 << 10;
+
+  private final int maxConnections;
+  private final long maxBufferedBytes;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger handshakeCount = new AtomicInteger();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+
+  /**
+   * Creates the limits of one node.
+   *
+   * @param maxConnections of native and Kafka clients; separately, of unfinished handshakes
+   * @param maxBufferedBytes of native clients' partial frames and unsent responses
+   */
+  public ClientLimits(int maxConnections, long maxBufferedBytes) {
+    this.maxConnections = maxConnections;
+    this.maxBufferedBytes = maxBufferedBytes;
+  }
+
+  /** Counts {@code channel} until it closes, and returns false if it exceeds the limit. */
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  boolean admitConnection(Channel channel) {
+    channel.closeFuture().addListener(unused -> connectionCount.decrementAndGet());
+    return connectionCount.incrementAndGet() <= maxConnections;
+  }
+
+  /** Returns false if the handshake exceeds the limit. {@link #endHandshake} follows either way. */
+  boolean beginHandshake() {
+    return handshakeCount.incrementAndGet() <= maxConnections;
+  }
+
+  void endHandshake() {
+    handshakeCount.decrementAndGet();
+  }
+
+  /** Changes the charged total, and returns false if it grew and now exceeds the limit. */
+  boolean chargeBytes(long byteDelta) {
+    return bufferedBytes.addAndGet(byteDelta) <= maxBufferedBytes || byteDelta <= 0;
+  }
+
+  String describeConnectionLimit() {
+    return "The node has reached max.connections=" + maxConnections;
+  }
+}

@@ -1,0 +1,77 @@
+package io.verdict.protocol.security;
+
+import java.security.NoSuchAlgorithmException;
+import java.util.Map;
+import java.util.function.Function;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.UnsupportedCallbackException;
+import javax.security.sasl.SaslException;
+import org.apache.kafka.common.security.scram.ScramCredentialCallback;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.security.scram.internals.ScramSaslServer;
+import org.jspecify.annotations.Nullable;
+
+/** The server's side of one SCRAM authentication. */
+public final class ScramExchange {
+  /** Kafka's parser recurses once per character, so a longer token could overflow the stack. */
+  private static final int MAX_TOKEN_BYTES = 512;
+
+  private final ScramSaslServer server;
+  private final String mechanism;
+  private final Function<ScramUser, @Nullable ScramVerifier> verifiers;
+  private String userName = "";
+
+  public ScramExchange(String mechanism, Function<ScramUser, @Nullable ScramVerifier> verifiers)
+      throws SaslException {
+    if (!ScramMechanism.isScram(mechanism)) {
+      throw new SaslException("sasl.mechanism must be SCRAM-SHA-256 or SCRAM-SHA-512");
+    }
+    this.mechanism = mechanism;
+    this.verifiers = verifiers;
+    try {
+      server =
+          new ScramSaslServer(
+              ScramMechanism.forMechanismName(mechanism), Map.of(), this::answerCallbacks);
+    } catch (NoSuchAlgorithmException exception) {
+      throw new SaslException("This JVM lacks " + mechanism, exception);
+    }
+  }
+
+  /** Returns the answer to a client's token. The failure's message may be sent and logged. */
+  @SuppressWarnings("UnusedException") // The parser's messages quote the token, which is secret.
+  public byte[] evaluateToken(byte[] token) throws SaslException {
+    if (token.length > MAX_TOKEN_BYTES) {
+      throw new SaslException(
+          "The SCRAM token has %d bytes; the limit is %d".formatted(token.length, MAX_TOKEN_BYTES));
+    }
+    try {
+      return server.evaluateResponse(token);
+    } catch (SaslException | RuntimeException failure) {
+      throw new SaslException(
+          "Authentication failed: invalid %s credentials for user '%s'"
+              .formatted(mechanism, userName));
+    }
+  }
+
+  /** Returns null until the client has proved that it knows the password. */
+  public @Nullable String getPrincipal() {
+    return server.isComplete() ? Acl.PRINCIPAL_PREFIX + userName : null;
+  }
+
+  private void answerCallbacks(Callback[] callbacks) throws UnsupportedCallbackException {
+    for (Callback callback : callbacks) {
+      if (callback instanceof NameCallback name) {
+        userName = name.getDefaultName();
+      } else if (callback.getClass() == ScramCredentialCallback.class) {
+        // The exact class, because its subclass asks for a delegation token.
+        ScramVerifier verifier = verifiers.apply(new ScramUser(userName, mechanism));
+        if (verifier != null) {
+          ((ScramCredentialCallback) callback).scramCredential(verifier.toCredential());
+        }
+      } else {
+        throw new UnsupportedCallbackException(callback);
+      }
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.verdict.server.security;
+
+import static io.verdict.protocol.security.Operation.ALTER;
+import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
+import static io.verdict.protocol.security.Operation.CREATE;
+import static io.verdict.protocol.security.Operation.DELETE;
+import static io.verdict.protocol.security.Operation.DESCRIBE;
+import static io.verdict.protocol.security.Operation.RESOLVE;
+import static io.verdict.protocol.security.Operation.WRITE;
+import static io.verdict.protocol.security.ResourceType.CLUSTER;
+import static io.verdict.protocol.security.ResourceType.CLUSTER_NAME;
+import static io.verdict.protocol.security.ResourceType.IDEMPOTENCY_KEY;
+import static io.verdict.protocol.security.ResourceType.TOPIC;
+import static io.verdict.protocol.security.ResourceType.TRANSACTIONAL_ID;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
+import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
+import io.verdict.protocol.message.BrokerMessage.ProducerPing;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteResponse;
+import io.verdict.protocol.message.ControllerMessage.AccessDescription;
+import io.verdict.protocol.message.ControllerMessage.AdminRequest;
+import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
+import io.verdict.protocol.message.ControllerMessage.GetDescription;
+import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.ControllerMessage.Subscribe;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.transaction.KeyState;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+
+/** The permission that each native request of a client needs. It is confined to one event loop. */
+public final class MessageGuard {
+  private final Authorizer authorizer;
+  private final ClusterMetadata metadata;
+  private final Map<Class<?>, BiPredicate<Connection, Message>> rules = new IdentityHashMap<>();
+
+  public MessageGuard(Authorizer authorizer, ClusterMetadata metadata) {
+    this.authorizer = authorizer;
+    this.metadata = metadata;
+    // These reveal the nodes only; the publisher applies MetadataFilter to a subscription.
+    allowAuthenticated(GetDescription.class, Ping.class, Subscribe.class, GetNodeStatus.class);
+    // The broker or shard checks these against the principal that opened the producer epoch.
+    allowAuthenticated(
+        ProducerPing.class,
+        CloseProducer.class,
+        AbortTransaction.class,
+        GetTransactionStatus.class);
+    // This reads a log time and postpones an idle timeout.
+    allowAuthenticated(RefreshProducer.class);
+    addTransactionRules();
+    addKeyRules();
+    addAdministrationRules();
+  }
+
+  /** Returns whether a client's request may be handled; if not, it has been answered. */
+  public boolean admitMessage(Connection connection, Message message) {
+    BiPredicate<Connection, Message> rule = rules.get(message.getClass());
+    if (rule == null) {
+      connection.close();
+      return false;
+    }
+    return rule.test(connection, message);
+  }
+
+  boolean hasRule(Class<?> messageType) {
+    return rules.containsKey(messageType);
+  }
+
+  private void addTransactionRules() {
+    addRule(
+        OpenProducer.class,
+        this::authorizeOpen,
+        (open, error) -> new OpenProducerResponse(open.requestId(), error, -1, -1, new long[0]));
+    addRule(
+        Write.class,
+        this::authorizeWrite,
+        (write, error) -> new WriteResponse(write.groupId(), write.writeSequence(), error, -1));
+    addRule(
+        CommitTransaction.class,
+        (principal, commit) ->
+            commit.idempotencyKey() == null
+                ? ErrorCode.NONE
+                : authorizer.authorizeRequest(
+                    principal, WRITE, IDEMPOTENCY_KEY, commit.idempotencyKey()),
+        (commit, error) -> new TransactionStatus(commit.transactionId(), error, null, 0));
+  }
+
+  private void addKeyRules() {
+    addRule(
+        LookupKey.class,
+        (principal, lookup) ->
+            authorizer.authorizeRequest(principal, DESCRIBE, IDEMPOTENCY_KEY, lookup.key()),
+        (lookup, error) -> createKeyRefusal(lookup.requestId(), error));
+    addRule(
+        ResolveKey.class,
+        (principal, resolve) ->
+            authorizer.authorizeRequest(principal, RESOLVE, IDEMPOTENCY_KEY, resolve.key()),
+        (resolve, error) -> createKeyRefusal(resolve.requestId(), error));
+  }
+
+  private void addAdministrationRules() {
+    addRule(
+        ListOpenTransactions.class,
+        (principal, list) -> authorizeOnCluster(principal, DESCRIBE),
+        (list, error) -> new OpenTransactionList(list.requestId(), error, List.of()));
+    addRule(
+        DescribeAccess.class,
+        (principal, describe) -> authorizeOnCluster(principal, DESCRIBE),
+        (describe, error) ->
+            new AccessDescription(describe.requestId(), error, List.of(), List.of()));
+    addRule(
+        AdminRequest.class,
+        (principal, request) -> authorizeOperation(principal, request.operation()),
+        (request, error) ->
+            new AdminResponse(
+                request.requestId(),
+                error,
+                "No ACL allows this principal to perform "
+                    + request.operation().getClass().getSimpleName(),
+                0));
+  }
+
+  private ErrorCode authorizeOpen(String principal, OpenProducer open) {
+    if (open.transactionalId() != null) {
+      return authorizer.authorizeRequest(
+          principal, WRITE, TRANSACTIONAL_ID, open.transactionalId());
+    }
+    return authorizer.isAllowedOnAny(principal, WRITE, TOPIC)
+        ? ErrorCode.NONE
+        : authorizer.denyRequest(principal, WRITE, TOPIC, "*");
+  }
+
+  private ErrorCode authorizeWrite(String principal, Write write) {
+    PartitionMetadata partition = metadata.getPartition(write.groupId());
+    TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
+    // The client's metadata may be ahead of this loop's, so an unknown partition is retriable.
+    return topic == null
+        ? ErrorCode.NOT_LEADER
+        : authorizer.authorizeRequest(principal, WRITE, TOPIC, topic.name());
+  }
+
+  private ErrorCode authorizeOperation(String principal, AdminOperation operation) {
+    if (operation instanceof AdminOperation.CreateTopic create) {
+      return authorizer.mayCreateTopic(principal, create.name())
+          ? ErrorCode.NONE
+          : authorizer.denyRequest(principal, CREATE, TOPIC, create.name());
+    } else if (operation instanceof AdminOperation.DeleteTopic delete) {
+      return authorizer.authorizeRequest(principal, DELETE, TOPIC, delete.name());
+    } else if (operation instanceof AdminOperation.GrowTopic grow) {
+      return authorizer.authorizeRequest(principal, ALTER, TOPIC, grow.name());
+    } else if (operation instanceof AdminOperation.ConfigureTopic configure) {
+      return authorizer.authorizeRequest(principal, ALTER_CONFIGS, TOPIC, configure.name());
+    }
+    return authorizeOnCluster(principal, ALTER);
+  }
+
+  private ErrorCode authorizeOnCluster(String principal, Operation operation) {
+    return authorizer.authorizeRequest(principal, operation, CLUSTER, CLUSTER_NAME);
+  }
+
+  private static KeyStatus createKeyRefusal(long requestId, ErrorCode error) {
+    return new KeyStatus(requestId, error, KeyState.NOT_FOUND, null, 0, 0);
+  }
+
+  private void allowAuthenticated(Class<?>... types) {
+    for (Class<?> type : types) {
+      rules.put(type, (connection, message) -> true);
+    }
+  }
+
+  private <T extends Message> void addRule(
+      Class<T> type,
+      BiFunction<String, T, ErrorCode> check,
+      BiFunction<T, ErrorCode, Message> createRefusal) {
+    rules.put(
+        type,
+        (connection, message) -> {
+          T request = type.cast(message);
+          ErrorCode error = check.apply(connection.getPeer().principal(), request);
+          if (error != ErrorCode.NONE) {
+            connection.send(createRefusal.apply(request, error));
+          }
+          return error == ErrorCode.NONE;
+        });
+  }
+}

@@ -1,0 +1,95 @@
+package io.verdict.server.security;
+
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.MetadataDelta.AccessChange;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetLeader;
+import io.verdict.protocol.metadata.MetadataDelta.SetReplicas;
+import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Reduces metadata to what one client may see: no ACL or verifier, and only its own topics. */
+public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, String principal) {
+  /**
+   * Returns whether {@code delta} can change which partitions a client sees. Visibility is judged
+   * by the current metadata, so a restricted client crosses such a delta by a snapshot.
+   */
+  public static boolean changesVisibility(MetadataDelta delta) {
+    return delta.changes().stream()
+        .anyMatch(
+            change ->
+                change instanceof AccessChange
+                    || change instanceof SetTopic
+                    || change instanceof RemoveTopic);
+  }
+
+  public MetadataDelta filterDelta(MetadataDelta delta) {
+    List<Change> changes = new ArrayList<>();
+    for (Change change : delta.changes()) {
+      if (change instanceof AccessChange) {
+        continue;
+      }
+      if (authorizer.isUnrestricted(principal)) {
+        changes.add(change);
+      } else {
+        addVisiblePart(change, changes);
+      }
+    }
+    return new MetadataDelta(changes);
+  }
+
+  private void addVisiblePart(Change change, List<Change> changes) {
+    if (change instanceof SetTopic set) {
+      TopicMetadata topic = set.topic();
+      if (isAllowed(Operation.DESCRIBE, topic)) {
+        Map<String, String> configs =
+            isAllowed(Operation.DESCRIBE_CONFIGS, topic) ? topic.configs() : Map.of();
+        changes.add(
+            new SetTopic(
+                new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
+      }
+    } else if (change instanceof SetReplicas set) {
+      int[] groupIds = Arrays.stream(set.groupIds()).filter(this::isVisible).toArray();
+      if (groupIds.length > 0) {
+        changes.add(
+            new SetReplicas(
+                groupIds, set.replicaNodeIds(), set.targetNodeIds(), set.initialVoters()));
+      }
+    } else if (change instanceof SetLeader set) {
+      int[] indexes =
+          IntStream.range(0, set.groupIds().length)
+              .filter(index -> isVisible(set.groupIds()[index]))
+              .toArray();
+      if (indexes.length > 0) {
+        changes.add(
+            new SetLeader(
+                Arrays.stream(indexes).map(index -> set.groupIds()[index]).toArray(),
+                Arrays.stream(indexes).map(index -> set.leaderEpochs()[index]).toArray(),
+                set.leaderId(),
+                set.incarnationId()));
+      }
+    } else {
+      changes.add(change);
+    }
+  }
+
+  private boolean isVisible(int groupId) {
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
+    return topic != null && isAllowed(Operation.DESCRIBE, topic);
+  }
+
+  private boolean isAllowed(Operation operation, TopicMetadata topic) {
+    return authorizer.isAllowed(principal, operation, ResourceType.TOPIC, topic.name());
+  }
+}

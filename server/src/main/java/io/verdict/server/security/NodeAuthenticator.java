@@ -1,0 +1,83 @@
+package io.verdict.server.security;
+
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.Authenticator;
+import io.verdict.protocol.security.ScramExchange;
+import io.verdict.protocol.security.ScramUser;
+import io.verdict.protocol.security.ScramVerifier;
+import io.verdict.protocol.security.TlsContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.SSLSession;
+import javax.security.sasl.SaslException;
+import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates nodes by certificate, and clients by certificate or SCRAM. */
+public final class NodeAuthenticator implements Authenticator {
+  private final TlsContext tls;
+  private final SslPrincipalMapper principalMapper;
+  private final Set<String> nodePrincipals;
+  private final boolean scramEnabled;
+  private volatile List<ClusterMetadata> metadataByLoop = List.of();
+
+  public NodeAuthenticator(
+      TlsContext tls,
+      SslPrincipalMapper principalMapper,
+      Set<String> nodePrincipals,
+      boolean scramEnabled) {
+    this.tls = tls;
+    this.principalMapper = principalMapper;
+    this.nodePrincipals = nodePrincipals;
+    this.scramEnabled = scramEnabled;
+  }
+
+  /** Supplies the verifiers once the node serves. Each element is read only on its own loop. */
+  public void setMetadata(List<ClusterMetadata> metadataByLoop) {
+    this.metadataByLoop = metadataByLoop;
+  }
+
+  @Override
+  public TlsContext getTls() {
+    return tls;
+  }
+
+  @Override
+  public @Nullable String findCertificatePrincipal(SSLSession session) {
+    try {
+      String principal =
+          Acl.PRINCIPAL_PREFIX + principalMapper.getName(session.getPeerPrincipal().getName());
+      Acl.checkPrincipal(principal);
+      return principal;
+    } catch (IOException | IllegalArgumentException absentOrUnmapped) {
+      return null;
+    }
+  }
+
+  @Override
+  public boolean isNodePrincipal(String certificatePrincipal) {
+    return nodePrincipals.contains(certificatePrincipal);
+  }
+
+  @Override
+  public boolean isReady(int loopIndex) {
+    return !metadataByLoop.isEmpty() && metadataByLoop.get(loopIndex).getVersion() > 0;
+  }
+
+  @Override
+  public ScramExchange startExchange(int loopIndex, String mechanism) throws SaslException {
+    if (!scramEnabled) {
+      throw new SaslException("The node's security.protocol=SSL accepts certificates only");
+    }
+    return new ScramExchange(mechanism, user -> findVerifier(loopIndex, user));
+  }
+
+  /** A node's principal is a super user, which a password must not be able to impersonate. */
+  private @Nullable ScramVerifier findVerifier(int loopIndex, ScramUser user) {
+    return isNodePrincipal(Acl.PRINCIPAL_PREFIX + user.name())
+        ? null
+        : metadataByLoop.get(loopIndex).getAccess().getVerifiers().get(user);
+  }
+}
