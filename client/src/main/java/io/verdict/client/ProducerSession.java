@@ -61,6 +61,8 @@ final class ProducerSession implements ClusterView.Listener {
   void receiveMessage(Message message) {
     if (message instanceof BrokerMessage.WriteResponse response) {
       driver.receiveWriteResponse(response);
+    } else if (message instanceof BrokerMessage.WriteOffsetsResponse response) {
+      driver.receiveOffsetsResponse(response);
     } else if (message instanceof CoordinatorMessage.TransactionStatus status) {
       driver.receiveStatus(status);
       advanceClose();

@@ -1,5 +1,11 @@
 package io.verdict.client;
 
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
@@ -29,6 +35,7 @@ public final class Transaction {
 
   private final TransactionHandle handle;
   private List<SerializedRecord> buffer = List.of();
+  private List<GroupOffsets> offsets = List.of();
   private long bufferedBytes;
   private long reservedBytes;
   private @Nullable CommitCall commitCall;
@@ -132,6 +139,27 @@ public final class Transaction {
       bufferedBytes += record.getMemoryBytes();
       reservedBytes += record.getMemoryBytes();
       return true;
+    }
+  }
+
+  /** The first metadata of a group is kept, so that a later generation vouches for no offset. */
+  void bufferOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> added) {
+    synchronized (lock) {
+      for (GroupOffsets group : offsets) {
+        if (group.member().groupId().equals(member.groupId())) {
+          group.offsets().putAll(added);
+          return;
+        }
+      }
+      offsets = new ArrayList<>(offsets);
+      offsets.add(new GroupOffsets(member, new LinkedHashMap<>(added)));
+    }
+  }
+
+  /** The result no longer changes once there is a commit call. */
+  List<GroupOffsets> getOffsets() {
+    synchronized (lock) {
+      return offsets;
     }
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Takes transactions from their first flush to their decision. Confined to the event loop. The
  * application's callbacks run inside these methods, but reach the driver only through new tasks.
  */
-final class TransactionDriver implements WriteSender.Listener {
+final class TransactionDriver implements WriteSender.Listener, OffsetSender.Listener {
   /** How long a flush waits for the metadata of a topic that may have just been created. */
   private static final long METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -39,6 +39,7 @@ final class TransactionDriver implements WriteSender.Listener {
   private final EpochKeeper epochKeeper;
   private final RecordPartitioner partitioner;
   private final WriteSender writeSender;
+  private final OffsetSender offsetSender;
   private final RequestTable<TransactionId, Transaction> decisionRequests;
 
   /** Flushes in call order, behind one that waits for metadata. */
@@ -76,6 +77,7 @@ final class TransactionDriver implements WriteSender.Listener {
     this.epochKeeper = epochKeeper;
     partitioner = new RecordPartitioner(view, encoder, loop.getRandom());
     writeSender = new WriteSender(loop, view, config, this);
+    offsetSender = new OffsetSender(loop, view, this);
     decisionRequests = new RequestTable<>(loop, view, config);
   }
 
@@ -91,6 +93,10 @@ final class TransactionDriver implements WriteSender.Listener {
 
   void receiveWriteResponse(BrokerMessage.WriteResponse response) {
     writeSender.receiveResponse(response);
+  }
+
+  void receiveOffsetsResponse(BrokerMessage.WriteOffsetsResponse response) {
+    offsetSender.receiveResponse(response);
   }
 
   void receiveStatus(CoordinatorMessage.TransactionStatus status) {
@@ -125,6 +131,7 @@ final class TransactionDriver implements WriteSender.Listener {
   void resendToGroup(int groupId) {
     if (GroupIds.isPartition(groupId)) {
       writeSender.resendToGroup(groupId);
+      offsetSender.resendToGroup(groupId);
       lastPingNanos = 0;
     } else {
       decisionRequests.resendToGroup(groupId);
@@ -153,6 +160,7 @@ final class TransactionDriver implements WriteSender.Listener {
       lastPingNanos = nowNanos;
       pingBrokers(transactions, nowNanos);
     }
+    offsetSender.advanceTime(nowNanos);
     processFlushes();
     retryCalls();
   }
@@ -195,6 +203,17 @@ final class TransactionDriver implements WriteSender.Listener {
               detail + "; check the topic's max.message.bytes");
       default -> failWrite(transaction, Unknown.Reason.REJECTED, detail);
     }
+  }
+
+  @Override
+  public void onOffsetsAcknowledged(Transaction transaction) {
+    transaction.progress.pendingWriteCount--;
+    advanceTransaction(transaction);
+  }
+
+  @Override
+  public void onOffsetsFailed(Transaction transaction, String detail) {
+    failWrite(transaction, Unknown.Reason.REJECTED, detail);
   }
 
   private void processFlushes() {
@@ -262,6 +281,12 @@ final class TransactionDriver implements WriteSender.Listener {
     }
     progress.firstWriteNanos = Math.min(progress.firstWriteNanos, nowNanos);
     progress.commitRequested = flush.commit();
+    if (flush.commit()) {
+      for (GroupOffsets offsets : transaction.getOffsets()) {
+        progress.pendingWriteCount++;
+        offsetSender.addWrite(transaction, offsets);
+      }
+    }
     advanceTransaction(transaction);
   }
 

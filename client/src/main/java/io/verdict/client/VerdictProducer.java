@@ -1,5 +1,10 @@
 package io.verdict.client;
 
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyHandle;
@@ -206,6 +211,37 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     } finally {
       if (failure != null) {
         abortLocally(transaction, AbortReason.WRITE_FAILED, failure);
+      }
+    }
+  }
+
+  /**
+   * Makes a consumer group's offsets part of the transaction: they are committed exactly if its
+   * records are. They are buffered without any I/O, and written by the commit call. That call
+   * returns {@link Aborted} if the group has meanwhile rebalanced them away from this member, or if
+   * another transaction of this producer has offsets for one of these partitions and no outcome
+   * yet. Any exception aborts the transaction, so it can never commit without these offsets.
+   *
+   * @param offsets for each partition, the offset of the next record to consume
+   * @param groupMetadata the result of {@code Consumer.groupMetadata()} after the poll that
+   *     returned the transaction's input
+   * @throws IllegalArgumentException if a group's offsets, with their metadata, exceed 4 MiB
+   * @throws IllegalStateException after a commit call for {@code transaction}
+   */
+  public void sendOffsetsToTransaction(
+      Transaction transaction, Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata groupMetadata) {
+    checkOwner(transaction);
+    synchronized (transaction.lock) {
+      checkNotCommitting(transaction);
+      try {
+        Objects.requireNonNull(groupMetadata, "groupMetadata");
+        if (!offsets.isEmpty()) {
+          transaction.bufferOffsets(groupMetadata, offsets);
+          transaction.getOffsets().forEach(GroupOffsets::checkLimits);
+        }
+      } catch (RuntimeException exception) {
+        abortLocally(transaction, AbortReason.WRITE_FAILED, "sendOffsetsToTransaction failed: " + exception);
+        throw exception;
       }
     }
   }

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages between native clients and partition leaders. Responses may be out of order. */
 public sealed interface BrokerMessage extends Message {
@@ -53,6 +54,39 @@ public sealed interface BrokerMessage extends Message {
   @Tag(5)
   record OpenTransactionList(long requestId, ErrorCode error, List<OpenTransaction> transactions)
       implements BrokerMessage {}
+
+  /**
+   * Adds a consumer group's offsets to a transaction. It is idempotent, and goes to the leader of
+   * the group's partition of the offsets topic, or to any broker while that topic does not exist.
+   *
+   * @param timeoutMillis the remaining transaction timeout
+   * @param generationId the classic group's generation, the member epoch, or -1
+   */
+  @Tag(10)
+  record WriteOffsets(
+      long requestId,
+      TransactionId transactionId,
+      int timeoutMillis,
+      String consumerGroupId,
+      int generationId,
+      String memberId,
+      @Nullable String groupInstanceId,
+      List<ConsumerOffset> offsets)
+      implements BrokerMessage {}
+
+  /**
+   * Answers {@link WriteOffsets}.
+   *
+   * @param error NONE if the offsets are fsynced on a majority, NOT_LEADER if the request must be
+   *     resent, or WRITE_REJECTED
+   */
+  @Tag(11)
+  record WriteOffsetsResponse(long requestId, ErrorCode error, String detail)
+      implements BrokerMessage {}
+
+  /** The offset of the next record to consume, and the previous record's leader epoch or -1. */
+  record ConsumerOffset(
+      String topic, int partition, long offset, int leaderEpoch, String metadata) {}
 
   /** A transaction that holds a partition's last stable offset at or below its first offset. */
   record OpenTransaction(

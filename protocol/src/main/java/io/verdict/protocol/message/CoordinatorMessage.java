@@ -203,6 +203,20 @@ public sealed interface CoordinatorMessage extends Message {
   record ProducerDescriptions(long requestId, ErrorCode error, List<ProducerDescription> producers)
       implements CoordinatorMessage {}
 
+  /** A broker asks whether a transaction is still undecided. */
+  @Tag(23)
+  record VerifyTransaction(long requestId, TransactionId transactionId)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Answers {@link VerifyTransaction}, linearizably.
+   *
+   * @param error NONE if the transaction is undecided, WRITE_REJECTED if it is decided
+   */
+  @Tag(24)
+  record TransactionVerification(long requestId, TransactionId transactionId, ErrorCode error)
+      implements CoordinatorMessage, NodeOnly {}
+
   /**
    * The latest epoch of a transactional id.
    *

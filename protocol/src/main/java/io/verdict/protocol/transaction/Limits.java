@@ -13,6 +13,9 @@ public final class Limits {
 
   public static final int MAX_PARTITIONS_PER_TRANSACTION = 4_096;
 
+  /** The consumer offsets of one transaction. */
+  public static final int MAX_OFFSETS_PER_TRANSACTION = 50_000;
+
   public static final int DEFAULT_TRANSACTION_TIMEOUT_MILLIS = 60_000;
   public static final int MAX_TRANSACTION_TIMEOUT_MILLIS = 15 * 60_000;
 

@@ -20,6 +20,8 @@ public final class KeyedRecords {
   /** Keyed writes from the last stable offset on. They take effect in offset order. */
   private final ArrayDeque<WriteEntry> unstableWrites = new ArrayDeque<>();
 
+  private long sizeBytes;
+
   /** The latest record of a key. A record with a null value deletes its key instead. */
   public record KeyedRecord(long offset, byte[] key, byte[] value) {}
 
@@ -31,13 +33,17 @@ public final class KeyedRecords {
   public record UnstableBatch(ByteBuffer batch, @Nullable TransactionId openTransactionId) {}
 
   KeyedRecords(List<KeyedRecord> records, List<byte[]> unstablePayloads) {
-    records.forEach(record -> recordsByKey.put(ByteBuffer.wrap(record.key()), record));
+    records.forEach(this::putRecord);
     unstablePayloads.forEach(payload -> unstableWrites.add(new WriteEntry(payload)));
   }
 
   List<KeyedRecord> listRecords() {
     return List.copyOf(recordsByKey.values());
   }
+
+  long getSizeBytes() { return sizeBytes; }
+
+  boolean containsKey(byte[] key) { return recordsByKey.containsKey(ByteBuffer.wrap(key)); }
 
   List<WriteEntry> listUnstableWrites() {
     return List.copyOf(unstableWrites);
@@ -64,14 +70,17 @@ public final class KeyedRecords {
     for (var record : MemoryRecords.readableRecords(batch).records()) {
       if (record.hasKey()) {
         byte[] key = copyBytes(record.key());
-        recordsByKey.remove(ByteBuffer.wrap(key));
-        if (record.hasValue()) {
-          recordsByKey.put(
-              ByteBuffer.wrap(key),
-              new KeyedRecord(record.offset(), key, copyBytes(record.value())));
+        KeyedRecord previous = recordsByKey.remove(ByteBuffer.wrap(key));
+if (previous != null) { sizeBytes -= previous.key().length + previous.value().length; }
+if (record.hasValue()) { putRecord(new KeyedRecord(record.offset(), key, copyBytes(record.value())));
         }
       }
     }
+  }
+
+  private void putRecord(KeyedRecord record) {
+    recordsByKey.put(ByteBuffer.wrap(record.key()), record);
+    sizeBytes += record.key().length + record.value().length;
   }
 
   private static byte[] copyBytes(ByteBuffer source) {

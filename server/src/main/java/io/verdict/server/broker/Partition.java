@@ -3,6 +3,7 @@ package io.verdict.server.broker;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.transaction.Limits;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's replica of a partition. It is confined to its event loop. */
 public final class Partition {
   /** Clients cannot write to this topic; the group coordinator does, through {@link KeyedLog}. */
-  public static final String CONSUMER_OFFSETS_TOPIC = "__consumer_offsets";
+  public static final String CONSUMER_OFFSETS_TOPIC = OffsetsTopic.NAME;
 
   private final BrokerContext context;
   private final Replica replica;
@@ -154,7 +155,8 @@ public final class Partition {
             : Limits.MAX_BATCH_BYTES;
   }
 
-  boolean isInternal() {
+  /** Returns whether this is a partition of the offsets topic. */
+  public boolean isInternal() {
     return isInternal;
   }
 
@@ -181,7 +183,7 @@ public final class Partition {
     return minCheckId;
   }
 
-  boolean isDeleted() {
+  public boolean isDeleted() {
     return isDeleted;
   }
 

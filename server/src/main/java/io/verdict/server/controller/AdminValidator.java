@@ -19,6 +19,7 @@ import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
@@ -83,7 +84,7 @@ final class AdminValidator {
     if (operation instanceof CreateTopic create) {
       return createTopic(create);
     } else if (operation instanceof DeleteTopic delete) {
-      return List.of(new RemoveTopic(requireTopic(delete.name()).topicId()));
+      return List.of(new RemoveTopic(requireUserTopic(delete.name()).topicId()));
     } else if (operation instanceof GrowTopic grow) {
       return growTopic(grow);
     } else if (operation instanceof ConfigureTopic configure) {
@@ -134,7 +135,7 @@ final class AdminValidator {
   }
 
   private List<Change> growTopic(GrowTopic request) throws Rejection {
-    TopicMetadata topic = requireTopic(request.name());
+    TopicMetadata topic = requireUserTopic(request.name());
     int currentCount = topic.groupIds().length;
     if (request.partitionCount() <= currentCount) {
       throw createInvalidRequest(
@@ -298,6 +299,14 @@ final class AdminValidator {
       throw createInvalidRequest("Broker " + nodeId + " is not registered");
     }
     return broker;
+  }
+
+  /** Deleting the offsets topic, or changing its partition count, would lose committed offsets. */
+  private TopicMetadata requireUserTopic(String name) throws Rejection {
+    if (name.equals(OffsetsTopic.NAME)) {
+      throw createInvalidRequest("Internal topic '" + name + "' cannot be deleted or grown");
+    }
+    return requireTopic(name);
   }
 
   private static void checkReplicationFactor(int replicationFactor) throws Rejection {

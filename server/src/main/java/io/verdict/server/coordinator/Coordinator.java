@@ -23,6 +23,7 @@ import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
@@ -106,6 +107,9 @@ public final class Coordinator {
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         GetTransactionStatus.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        VerifyTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         InquireOutcome.class,

@@ -6,6 +6,7 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Operation;
@@ -69,6 +70,12 @@ record TransactionRequest(
         message.abortReason(),
         null,
         NO_PARTICIPANTS);
+  }
+
+  static TransactionRequest fromMessage(Connection connection, VerifyTransaction message) {
+    return new TransactionRequest(
+        new Requester(connection, Requester.VERIFIER, message.requestId()),
+        message.transactionId(), false, null, null, NO_PARTICIPANTS);
   }
 
   /** Returns why this request is invalid in any state, or NONE. */

@@ -16,6 +16,7 @@ import io.verdict.server.controller.DiscoveryHandler;
 import io.verdict.server.controller.LeadershipRegistry;
 import io.verdict.server.controller.PartitionReporter;
 import io.verdict.server.coordinator.Coordinator;
+import io.verdict.server.group.GroupNode;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.StartupCheck;
 import io.verdict.server.identity.Witness;
@@ -56,6 +57,7 @@ public final class Node {
   private final LeadershipRegistry leaderships = new LeadershipRegistry();
   private final BrokerNode brokerNode;
   private final KafkaNode kafkaNode;
+  private final GroupNode groupNode;
   private final AtomicReferenceArray<@Nullable NodeLoop> nodeLoops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
   private final CompletableFuture<List<NodeLoop>> servingLoops = new CompletableFuture<>();
@@ -83,6 +85,7 @@ public final class Node {
     identityWorker = environment.workers().createWorker("identity");
     brokerNode = new BrokerNode(loops.size(), components.broker());
     kafkaNode = new KafkaNode(loops.size(), Runtime.getRuntime().maxMemory() / 8);
+    groupNode = new GroupNode(loops.size(), environment.workers());
     nodeLoops = new AtomicReferenceArray<>(loops.size());
   }
 
@@ -229,7 +232,7 @@ public final class Node {
                 components.controller());
       }
     }
-    kafkaNode.startLoop(context, broker);
+    groupNode.startLoop(kafkaNode.startLoop(context, broker));
     return new NodeLoop(context, raft, controller, coordinator, broker, registration);
   }
 }

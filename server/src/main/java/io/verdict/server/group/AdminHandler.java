@@ -1,0 +1,184 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.acl.AclOperation;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
+import org.apache.kafka.common.protocol.Errors;
+import io.verdict.server.kafka.KafkaRequest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import java.util.Set;
+import org.apache.kafka.timeline.SnapshotRegistry;
+import java.util.stream.Stream;
+import io.verdict.protocol.metadata.TopicMetadata;
+import org.apache.kafka.common.utils.Utils;
+
+/** Serves one request that lists, describes or deletes groups. */
+final class AdminHandler {
+  private static final int FIRST_DESCRIBE_VERSION_WITH_MESSAGE = 6;
+  private static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
+
+  private final GroupLoop loop;
+  private final KafkaRequest request;
+  private final ClientContext client;
+  private final RequestValidator validator;
+
+  AdminHandler(GroupLoop loop, KafkaRequest request) {
+    this.loop = loop;
+    this.request = request;
+    this.client = ClientContext.fromRequest(request);
+    this.validator = new RequestValidator(loop.getContext(), client.principalName());
+  }
+
+  /** Lists the groups that this node coordinates; clients ask every broker. */
+  void listGroups(ListGroupsRequestData data) {
+    TopicMetadata topic = loop.getMetadata().getTopic(OffsetsTopic.NAME);
+    LoopContext context = loop.getContext();
+    int[] groupIds =
+        Arrays.stream(topic == null ? new int[0] : topic.groupIds())
+            .filter(groupId -> context.cluster().getLeaderId(groupId) == context.identity().nodeId())
+            .toArray();
+    ResponseCollector<ListGroupsResponseData> collector = new ResponseCollector<>(groupIds.length, this::sendGroupList);
+    for (int groupId : groupIds) {
+      // This is the error that clients retry on the same broker.
+      Reply<ListGroupsResponseData> reply =
+          collector.addPart(error -> new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+      loop.queryPartition(
+          groupId,
+          new ListGroupsResponseData(),
+          reply,
+          (coordinator, result) ->
+              coordinator.executeRead(
+                  groups -> new ListGroupsResponseData().setGroups(groups.listGroups(data.statesFilter(), data.typesFilter(), LATEST)),
+                  result));
+    }
+  }
+
+  private void sendGroupList(List<ListGroupsResponseData> parts) {
+    boolean mayListAll = validator.isAllowed(Operation.DESCRIBE, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME);
+    ListGroupsResponseData response = new ListGroupsResponseData();
+    for (ListGroupsResponseData part : parts) {
+      if (part.errorCode() != Errors.NONE.code()) {
+        request.sendResponse(part);
+        return;
+      }
+      part.groups().stream()
+          .filter(group -> mayListAll || validator.isAllowed(Operation.DESCRIBE, ResourceType.GROUP, group.groupId()))
+          .forEach(response.groups()::add);
+    }
+    request.sendResponse(response);
+  }
+
+  void describeClassicGroups(DescribeGroupsRequestData data) {
+    Set<String> names = new LinkedHashSet<>(data.groups());
+    ResponseCollector<DescribeGroupsResponseData.DescribedGroup> collector =
+        new ResponseCollector<>(
+            names.size(),
+            groups -> {
+              for (DescribeGroupsResponseData.DescribedGroup group : groups) {
+                if (data.includeAuthorizedOperations() && group.errorCode() == Errors.NONE.code()) {
+                  group.setAuthorizedOperations(encodeAuthorizedOperations(group.groupId()));
+                }
+                if (request.getVersion() < FIRST_DESCRIBE_VERSION_WITH_MESSAGE) {
+                  group.setErrorMessage(null);
+                }
+              }
+              request.sendResponse(new DescribeGroupsResponseData().setGroups(groups));
+            });
+    for (String name : names) {
+      loop.callCoordinator(
+          validator.checkGroup(Operation.DESCRIBE, name),
+          name,
+          collector.addPart(error -> DescribeGroupsResponse.groupError(name, error.error())),
+          (coordinator, result) ->
+              coordinator.executeRead(groups -> groups.describeGroups(client, List.of(name), LATEST).get(0), result));
+    }
+  }
+
+  void describeConsumerGroups(ConsumerGroupDescribeRequestData data) {
+    Set<String> names = new LinkedHashSet<>(data.groupIds());
+    ResponseCollector<DescribedGroup> collector =
+        new ResponseCollector<>(
+            names.size(),
+            groups ->
+                request.sendResponse(
+                    new ConsumerGroupDescribeResponseData()
+                        .setGroups(groups.stream().map(group -> authorizeDescription(group, data)).toList())));
+    for (String name : names) {
+      loop.callCoordinator(
+          validator.checkGroup(Operation.DESCRIBE, name),
+          name,
+          collector.addPart(error -> createDescriptionError(name, error.error())),
+          (coordinator, result) ->
+              coordinator.executeRead(groups -> groups.consumerGroupDescribe(List.of(name), LATEST).get(0), result));
+    }
+  }
+
+  private DescribedGroup authorizeDescription(DescribedGroup group, ConsumerGroupDescribeRequestData data) {
+    boolean mayDescribeTopics =
+        group.members().stream()
+            .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
+            .flatMap(assignment -> assignment.topicPartitions().stream())
+            .allMatch(topic -> validator.mayDescribeTopic(topic.topicName()));
+    if (!mayDescribeTopics) {
+      return createDescriptionError(group.groupId(), Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+    return data.includeAuthorizedOperations() && group.errorCode() == Errors.NONE.code()
+        ? group.setAuthorizedOperations(encodeAuthorizedOperations(group.groupId()))
+        : group;
+  }
+
+  private static DescribedGroup createDescriptionError(String name, Errors error) {
+    return new DescribedGroup().setGroupId(name).setErrorCode(error.code());
+  }
+
+  private int encodeAuthorizedOperations(String name) {
+    return Utils.to32BitField(
+        Stream.of(Operation.READ, Operation.DESCRIBE, Operation.DELETE)
+            .filter(operation -> validator.isAllowed(operation, ResourceType.GROUP, name))
+            .map(operation -> AclOperation.valueOf(operation.name()).code())
+            .collect(Collectors.toSet()));
+  }
+
+  void deleteGroups(DeleteGroupsRequestData data) {
+    Set<String> names = new LinkedHashSet<>(data.groupsNames());
+    ResponseCollector<DeletableGroupResultCollection> collector =
+        new ResponseCollector<>(
+            names.size(),
+            parts -> {
+              DeleteGroupsResponseData response = new DeleteGroupsResponseData();
+              // An element belongs to one collection.
+              parts.forEach(part -> part.forEach(result -> response.results().add(result.duplicate())));
+              request.sendResponse(response);
+            });
+    for (String name : names) {
+      loop.callCoordinator(
+          validator.checkGroup(Operation.DELETE, name),
+          name,
+          collector.addPart(error -> createDeletionError(name, error.error())),
+          (coordinator, result) -> coordinator.executeWrite(groups -> groups.deleteGroups(client, List.of(name)), result));
+    }
+  }
+
+  private static DeletableGroupResultCollection createDeletionError(String name, Errors error) {
+    DeletableGroupResultCollection results = new DeletableGroupResultCollection();
+    results.add(new DeletableGroupResult().setGroupId(name).setErrorCode(error.code()));
+    return results;
+  }
+}

@@ -1,0 +1,51 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import java.net.InetAddress;
+import com.google.common.net.InetAddresses;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import io.verdict.server.kafka.KafkaRequest;
+import java.util.Objects;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+
+/** The sender of a request, as Kafka's state machine sees it. */
+record ClientContext(
+    String principalName, String clientId, String clientHost, int requestType, int requestVersion)
+    implements AuthorizableRequestContext {
+
+  static ClientContext fromRequest(KafkaRequest request) {
+    return new ClientContext(
+        request.getConnection().getPrincipal(),
+        Objects.requireNonNullElse(request.getHeader().clientId(), ""),
+        request.getConnection().getClientHost(),
+        request.getHeader().apiKey().id,
+        request.getVersion());
+  }
+
+  @Override
+  public KafkaPrincipal principal() {
+    return new KafkaPrincipal(KafkaPrincipal.USER_TYPE, principalName);
+  }
+
+  /** Never resolves a name, which would block the event loop. */
+  @Override
+  public InetAddress clientAddress() {
+    return InetAddresses.forString(
+        InetAddresses.isInetAddress(clientHost) ? clientHost : "0.0.0.0");
+  }
+
+  @Override
+  public String listenerName() {
+    return "";
+  }
+
+  @Override
+  public SecurityProtocol securityProtocol() {
+    return SecurityProtocol.PLAINTEXT;
+  }
+
+  @Override
+  public int correlationId() {
+    return 0;
+  }
+}

@@ -1,0 +1,110 @@
+package io.verdict.server.group;
+
+import java.util.function.Consumer;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.common.protocol.Errors;
+import io.verdict.protocol.net.EventLoop;
+import java.util.function.Function;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import java.util.HashMap;
+import java.util.Map;
+import com.google.common.base.Throwables;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the timeouts and background tasks of Kafka's state machine on the event loop. */
+final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
+  private static final long RETRY_BACKOFF_MILLIS = 500;
+
+  private final EventLoop loop;
+  private final OperationExecutor executor;
+  private final Map<String, EventLoop.Timer> timers = new HashMap<>();
+  private boolean isClosed;
+
+  /** Runs an operation and appends its records, or reports why it did not. */
+  @FunctionalInterface
+  interface OperationExecutor {
+    void executeOperation(
+        Function<GroupCoordinatorShard, CoordinatorResult<?, CoordinatorRecord>> operation, Consumer<Errors> onFailure);
+  }
+
+  CoordinatorTimers(EventLoop loop, OperationExecutor executor) {
+    this.loop = loop;
+    this.executor = executor;
+  }
+
+  @Override
+  public void schedule(String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+    schedule(key, delay, unit, retry, RETRY_BACKOFF_MILLIS, operation);
+  }
+
+  @Override
+  public void schedule(
+      String key, long delay, TimeUnit unit, boolean retry, long retryBackoffMillis, TimeoutOperation<CoordinatorRecord> operation) {
+    cancel(key);
+    if (!isClosed) {
+      timers.put(key, loop.schedule(Math.max(0, unit.toNanos(delay)), () -> runOperation(key, retry, retryBackoffMillis, operation)));
+    }
+  }
+
+  @Override
+  public void scheduleIfAbsent(String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+    if (!isScheduled(key)) {
+      schedule(key, delay, unit, retry, operation);
+    }
+  }
+
+  /** The only task of consumer groups matches a subscription pattern against the topic names. */
+  @Override
+  public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+    if (isScheduled(key)) {
+      return false;
+    }
+    schedule(key, 0, TimeUnit.MILLISECONDS, /* retry= */ false, () -> runTask(task, operation));
+    return true;
+  }
+
+  @Override
+  public void cancel(String key) {
+    EventLoop.Timer timer = timers.remove(key);
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  @Override
+  public boolean isScheduled(String key) {
+    return timers.containsKey(key);
+  }
+
+  void close() {
+    isClosed = true;
+    timers.values().forEach(EventLoop.Timer::cancel);
+    timers.clear();
+  }
+
+  /** An operation that the log refused has not run, so it is repeated even without {@code retry}. */
+  private void runOperation(String key, boolean retry, long retryBackoffMillis, TimeoutOperation<CoordinatorRecord> operation) {
+    timers.remove(key);
+    executor.executeOperation(
+        groups -> operation.generateRecords(),
+        error -> {
+          if ((retry || error == Errors.COORDINATOR_NOT_AVAILABLE) && !isScheduled(key)) {
+            schedule(key, retryBackoffMillis, TimeUnit.MILLISECONDS, retry, retryBackoffMillis, operation);
+          }
+        });
+  }
+
+  private static <R> CoordinatorResult<Void, CoordinatorRecord> runTask(TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+    R result;
+    try {
+      result = task.run();
+    } catch (Throwable failure) {
+      Throwables.throwIfInstanceOf(failure, Error.class);
+      return operation.onComplete(null, failure);
+    }
+    return operation.onComplete(result, null);
+  }
+}

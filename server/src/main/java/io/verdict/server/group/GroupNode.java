@@ -1,0 +1,41 @@
+package io.verdict.server.group;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import io.verdict.server.kafka.KafkaLoop;
+import org.jspecify.annotations.Nullable;
+import io.verdict.server.runtime.Worker;
+
+/** The group state that all of a node's event loops share. It is thread-safe. */
+public final class GroupNode {
+  private final AtomicReferenceArray<@Nullable GroupLoop> loops;
+  private final Worker.Factory workers;
+  private final AtomicBoolean isFactoryRequested = new AtomicBoolean();
+  private volatile @Nullable StateMachineFactory factory;
+
+  public GroupNode(int loopCount, Worker.Factory workers) {
+    this.loops = new AtomicReferenceArray<>(loopCount);
+    this.workers = workers;
+  }
+
+  /** Registers the group APIs of one event loop; called on that loop. */
+  public void startLoop(KafkaLoop kafka) {
+    loops.set(kafka.getContext().loopIndex(), new GroupLoop(this, kafka));
+  }
+
+  /** Returns null until that loop has started. */
+  @Nullable GroupLoop getLoop(int loopIndex) {
+    return loops.get(loopIndex);
+  }
+
+  /**
+   * Returns null until Kafka's classes are loaded. The first call starts that on a worker, because
+   * it takes longer than an event loop may pause.
+   */
+  @Nullable StateMachineFactory pollFactory() {
+    if (isFactoryRequested.compareAndSet(false, true)) {
+      workers.createWorker("groups").submit(() -> factory = new StateMachineFactory());
+    }
+    return factory;
+  }
+}

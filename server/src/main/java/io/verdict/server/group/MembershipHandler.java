@@ -1,0 +1,183 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.requests.ApiError;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import io.verdict.server.kafka.KafkaRequest;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import java.util.List;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.verdict.protocol.security.Operation;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+
+/** Serves one membership request of the classic protocol or of KIP-848. */
+final class MembershipHandler {
+  private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
+
+  /** Patterns are matched against every topic name on the event loop. */
+  private static final int MAX_REGEX_LENGTH = 1_024;
+
+  private final GroupLoop loop;
+  private final KafkaRequest request;
+  private final ClientContext client;
+  private final RequestValidator validator;
+
+  MembershipHandler(GroupLoop loop, KafkaRequest request) {
+    this.loop = loop;
+    this.request = request;
+    this.client = ClientContext.fromRequest(request);
+    this.validator = new RequestValidator(loop.getContext(), client.principalName());
+  }
+
+  void joinGroup(JoinGroupRequestData data) {
+    short version = request.getVersion();
+    if (version == 0) {
+      data.setRebalanceTimeoutMs(data.sessionTimeoutMs());
+    }
+    Reply<JoinGroupResponseData> reply =
+        new Reply<>(
+            response -> request.sendResponse(new JoinGroupResponse(response, version).data()),
+            error -> new JoinGroupResponseData().setMemberId(data.memberId()).setErrorCode(error.error().code()));
+    if (data.sessionTimeoutMs() < GroupCoordinatorConfig.GROUP_MIN_SESSION_TIMEOUT_MS_DEFAULT
+        || data.sessionTimeoutMs() > GroupCoordinatorConfig.GROUP_MAX_SESSION_TIMEOUT_MS_DEFAULT) {
+      reply.sendError(Errors.INVALID_SESSION_TIMEOUT);
+      return;
+    }
+    callCoordinator(
+        data.groupId(),
+        reply,
+        (coordinator, result) ->
+            coordinator.executeDeferred(
+                (groups, future) -> groups.classicGroupJoin(client, data, future, /* topologyCleanupHandled= */ true),
+                result));
+  }
+
+  void syncGroup(SyncGroupRequestData data) {
+    Reply<SyncGroupResponseData> reply =
+        new Reply<>(request::sendResponse, error -> new SyncGroupResponseData().setErrorCode(error.error().code()));
+    if (!new SyncGroupRequest(data, request.getVersion()).areMandatoryProtocolTypeAndNamePresent()) {
+      reply.sendError(Errors.INCONSISTENT_GROUP_PROTOCOL);
+      return;
+    }
+    callCoordinator(
+        data.groupId(),
+        reply,
+        (coordinator, result) ->
+            coordinator.executeDeferred((groups, future) -> groups.classicGroupSync(client, data, future), result));
+  }
+
+  void handleClassicHeartbeat(HeartbeatRequestData data) {
+    // Clients treat COORDINATOR_LOAD_IN_PROGRESS as fatal here. Loading restarts every session.
+    Reply<HeartbeatResponseData> reply =
+        new Reply<>(
+            request::sendResponse,
+            error -> new HeartbeatResponseData().setErrorCode(
+                (error.is(Errors.COORDINATOR_LOAD_IN_PROGRESS) ? Errors.NONE : error.error()).code()));
+    callCoordinator(
+        data.groupId(),
+        reply,
+        (coordinator, result) -> coordinator.executeWrite(groups -> groups.classicGroupHeartbeat(client, data), result));
+  }
+
+  void leaveGroup(LeaveGroupRequestData data) {
+    short version = request.getVersion();
+    if (version < FIRST_BATCHED_LEAVE_VERSION) {
+      data.setMembers(List.of(new MemberIdentity().setMemberId(data.memberId())));
+    }
+    Reply<LeaveGroupResponseData> reply =
+        new Reply<>(
+            response -> request.sendResponse(new LeaveGroupResponse(response, version).data()),
+            error -> createLeaveError(data, error.error()));
+    callCoordinator(
+        data.groupId(),
+        reply,
+        (coordinator, result) -> coordinator.executeWrite(groups -> groups.classicGroupLeave(client, data), result));
+  }
+
+  /** A missing group is reported for each member. */
+  private static LeaveGroupResponseData createLeaveError(LeaveGroupRequestData data, Errors error) {
+    LeaveGroupResponseData response = new LeaveGroupResponseData();
+    if (error != Errors.UNKNOWN_MEMBER_ID) {
+      return response.setErrorCode(error.code());
+    }
+    for (MemberIdentity member : data.members()) {
+      response.members().add(
+          new MemberResponse().setMemberId(member.memberId()).setGroupInstanceId(member.groupInstanceId()).setErrorCode(error.code()));
+    }
+    return response;
+  }
+
+  void handleConsumerHeartbeat(ConsumerGroupHeartbeatRequestData data) {
+    Reply<ConsumerGroupHeartbeatResponseData> reply =
+        new Reply<>(
+            request::sendResponse,
+            error -> new ConsumerGroupHeartbeatResponseData().setErrorCode(error.error().code()).setErrorMessage(error.message()));
+    String defect = findDefect(data);
+    List<String> topics = Objects.requireNonNullElse(data.subscribedTopicNames(), List.of());
+    if (defect != null) {
+      reply.sendError(new ApiError(Errors.INVALID_REQUEST, defect));
+    } else if (data.serverAssignor() != null && !StateMachineFactory.ASSIGNORS.contains(data.serverAssignor())) {
+      reply.sendError(new ApiError(Errors.UNSUPPORTED_ASSIGNOR, "group.remote.assignor must be one of " + StateMachineFactory.ASSIGNORS));
+    } else if (loop.getContext().authorizer().isReady() && !topics.stream().allMatch(validator::mayDescribeTopic)) {
+      reply.sendError(Errors.TOPIC_AUTHORIZATION_FAILED);
+    } else {
+      callCoordinator(
+          data.groupId(),
+          reply,
+          (coordinator, result) -> coordinator.executeWrite(groups -> groups.consumerGroupHeartbeat(client, data), result));
+    }
+  }
+
+  /** Returns the first violation of the preconditions of Kafka's state machine, or null. */
+  private @Nullable String findDefect(ConsumerGroupHeartbeatRequestData data) {
+    int epoch = data.memberEpoch();
+    boolean isStaticLeave = epoch == ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH;
+    boolean needsMemberId = request.getVersion() > 0 || (epoch != 0 && !isStaticLeave);
+    if (epoch < ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH) {
+      return "memberEpoch=" + epoch + " is invalid";
+    } else if (needsMemberId && data.memberId().isBlank()) {
+      return "memberId must not be empty";
+    } else if (isBlank(data.instanceId()) || isBlank(data.rackId())) {
+      return "instanceId and rackId must be null or not empty";
+    } else if (isStaticLeave && data.instanceId() == null) {
+      return "memberEpoch=" + epoch + " requires an instanceId";
+    } else if (data.subscribedTopicRegex() != null && data.subscribedTopicRegex().length() > MAX_REGEX_LENGTH) {
+      return "subscribedTopicRegex exceeds " + MAX_REGEX_LENGTH + " characters";
+    } else if (epoch == 0 && !isCompleteJoin(data)) {
+      return "memberEpoch=0 requires rebalanceTimeoutMs, a subscription and empty topicPartitions";
+    }
+    return null;
+  }
+
+  private static boolean isCompleteJoin(ConsumerGroupHeartbeatRequestData data) {
+    return data.rebalanceTimeoutMs() != -1
+        && data.topicPartitions() != null
+        && data.topicPartitions().isEmpty()
+        && (data.subscribedTopicNames() != null || data.subscribedTopicRegex() != null);
+  }
+
+  private static boolean isBlank(@Nullable String text) {
+    return text != null && text.isBlank();
+  }
+
+  private <T> void callCoordinator(
+      String consumerGroupId, Reply<T> reply, BiConsumer<PartitionCoordinator, Reply<T>> operation) {
+    loop.callCoordinator(validator.checkGroup(Operation.READ, consumerGroupId), consumerGroupId, reply, operation);
+  }
+}

@@ -1,0 +1,312 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.errors.ApiException;
+import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import io.verdict.protocol.ErrorCode;
+import org.apache.kafka.common.protocol.Errors;
+import io.verdict.protocol.net.EventLoop;
+import java.util.function.Function;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import io.verdict.server.broker.KeyedLog;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.verdict.server.runtime.LoopContext;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import io.verdict.server.broker.Partition;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import java.util.Set;
+import org.apache.kafka.timeline.SnapshotRegistry;
+import java.util.concurrent.TimeUnit;
+import io.verdict.protocol.transaction.TransactionId;
+import org.apache.kafka.common.requests.TransactionResult;
+import io.verdict.server.broker.WriteHandler;
+
+/**
+ * Runs Kafka's group state machine for one led partition of the offsets topic, on its event loop.
+ *
+ * <p>Records are applied when they are appended, and every response waits until all earlier appends
+ * are committed. Nothing is rolled back: when an append fails, the coordinator closes and a new one
+ * loads the committed state.
+ */
+final class PartitionCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionCoordinator.class);
+
+  /** The state machine drops a waiting request without an answer if its member sends another. */
+  private static final long DEFERRED_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final LoopContext context;
+  private final Partition partition;
+  private final int leaderEpoch;
+  private final SnapshotRegistry snapshots = new SnapshotRegistry(new LogContext());
+  private final OffsetsLog log;
+  private final CoordinatorTimers timers;
+  private final PendingTransactions transactions;
+  private final GroupCoordinatorShard groups;
+  private final Set<CompletableFuture<?>> deferredResponses = new LinkedHashSet<>();
+  private TopicCatalog topics;
+  private long lastSnapshotEpoch;
+  private boolean isLoaded;
+  private boolean isClosed;
+
+  /** A step of the state machine. It changes the state only if it returns. */
+  @FunctionalInterface
+  interface WriteOperation<T> {
+    CoordinatorResult<T, CoordinatorRecord> generateRecords(GroupCoordinatorShard groups);
+  }
+
+  PartitionCoordinator(
+      LoopContext context, WriteHandler writeHandler, Partition partition, KeyedLog keyedLog, StateMachineFactory factory) {
+    this.context = context;
+    this.partition = partition;
+    this.leaderEpoch = partition.getLeaderEpoch();
+    this.log = new OffsetsLog(keyedLog, this::close);
+    this.timers = new CoordinatorTimers(context.loop(), this::executeInternalWrite);
+    this.transactions = new PendingTransactions(context, writeHandler);
+    this.groups = factory.createStateMachine(context, snapshots, timers);
+    this.topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
+    keyedLog.setOutcomeListener(this::applyOutcome);
+  }
+
+  /** Requires that every appended batch is committed. */
+  void loadState() {
+    // Topics may have been deleted while this partition had no coordinator.
+    Set<DeletedTopic> deletedTopics = new LinkedHashSet<>();
+    log.replayRecords(
+        (offset, transactionId, record) -> {
+          applyRecord(offset, transactionId, record);
+          if (record.key() instanceof OffsetCommitKey key
+              && record.value() != null
+              && record.value().message() instanceof OffsetCommitValue value
+              && topics.topicMetadata(value.topicId()).isEmpty()) {
+            deletedTopics.add(new DeletedTopic(value.topicId(), key.topic()));
+          }
+        });
+    groups.onLoaded(topics);
+    isLoaded = true;
+    deleteOffsets(List.copyOf(deletedTopics));
+  }
+
+  boolean isActive() {
+    return !isClosed && !partition.isDeleted() && partition.isLeader() && partition.getLeaderEpoch() == leaderEpoch;
+  }
+
+  PendingTransactions getTransactions() {
+    return transactions;
+  }
+
+  /** Answers every waiting request with NOT_COORDINATOR. Repeated calls have no effect. */
+  void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    timers.close();
+    transactions.close();
+    log.close();
+    for (CompletableFuture<?> response : List.copyOf(deferredResponses)) {
+      response.completeExceptionally(Errors.NOT_COORDINATOR.exception());
+    }
+    if (isLoaded) {
+      groups.onUnloaded();
+    }
+  }
+
+  void refreshTopics() {
+    if (!isActive()) {
+      return;
+    }
+    TopicCatalog previous = topics;
+    topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
+    TopicCatalog.Delta delta = previous.computeDelta(topics);
+    groups.onMetadataUpdate(delta, topics);
+    deleteOffsets(delta.listDeletedTopics());
+  }
+
+  <T> void executeRead(Function<GroupCoordinatorShard, T> query, Reply<T> reply) {
+    execute(state -> new CoordinatorResult<>(List.of(), query.apply(state)), null, 0, reply);
+  }
+
+  <T> void executeWrite(WriteOperation<T> operation, Reply<T> reply) {
+    if (admitWrite(reply)) {
+      execute(operation, null, 0, reply);
+    }
+  }
+
+  /** Runs an operation whose response comes later, such as when a rebalance completes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The action only schedules a task.
+  <T> void executeDeferred(
+      BiFunction<GroupCoordinatorShard, CompletableFuture<T>, CoordinatorResult<?, CoordinatorRecord>> operation,
+      Reply<T> reply) {
+    CompletableFuture<T> response = new CompletableFuture<>();
+    EventLoop loop = context.loop();
+    EventLoop.Timer timeout =
+        loop.schedule(DEFERRED_TIMEOUT_NANOS, () -> response.completeExceptionally(Errors.REBALANCE_IN_PROGRESS.exception()));
+    deferredResponses.add(response);
+    // The step that completes the future has not yet appended its records.
+    response.whenComplete(
+        (result, failure) ->
+            loop.runBeforeFlush(
+                () -> {
+                  timeout.cancel();
+                  deferredResponses.remove(response);
+                  sendAfterCommit(failure == null ? result : reply.errorFactory().apply(ApiError.fromThrowable(failure)), reply);
+                }));
+    executeInternalWrite(
+        state -> operation.apply(state, response),
+        error -> response.completeExceptionally(error.exception()));
+  }
+
+  /** Runs {@code operation}, whose records take effect only if the transaction commits. */
+  <T> void executeTransactionalWrite(
+      TransactionId transactionId, int timeoutMillis, String principal, WriteOperation<T> operation, Reply<T> reply) {
+    transactions.admitWrite(
+        transactionId,
+        principal,
+        error -> {
+          if (error != Errors.NONE) {
+            reply.sendError(error);
+          } else if (admitWrite(reply)) {
+            execute(operation, transactionId, timeoutMillis, reply);
+          }
+        });
+  }
+
+  /** A deposed leader lacks its successor's offsets, so leadership is confirmed first. */
+  void fetchOffsets(OffsetFetchRequestGroup request, boolean requireStable, Reply<OffsetFetchResponseGroup> reply) {
+    partition.getReplica().confirmLeadership(
+        isLeader -> {
+          if (isLeader) {
+            executeRead(state -> readOffsets(request, requireStable), reply);
+          } else {
+            reply.sendError(Errors.NOT_COORDINATOR);
+          }
+        });
+  }
+
+  /** The state machine reports pending offsets as unstable unless it reads from a snapshot. */
+  private OffsetFetchResponseGroup readOffsets(OffsetFetchRequestGroup request, boolean requireStable) {
+    if (requireStable) {
+      return groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
+    }
+    long epoch = ++lastSnapshotEpoch;
+    snapshots.idempotentCreateSnapshot(epoch);
+    try {
+      return groups.fetchOffsets(request, epoch);
+    } finally {
+      snapshots.deleteSnapshot(epoch);
+    }
+  }
+
+  private void deleteOffsets(List<DeletedTopic> deletedTopics) {
+    if (!deletedTopics.isEmpty()) {
+      timers.schedule(
+          "delete-offsets-" + deletedTopics.get(0).id(), 0, TimeUnit.MILLISECONDS, /* retry= */ true, () -> groups.onTopicsDeleted(deletedTopics));
+    }
+  }
+
+  private void executeInternalWrite(
+      Function<GroupCoordinatorShard, CoordinatorResult<?, CoordinatorRecord>> operation, Consumer<Errors> onFailure) {
+    executeWrite(
+        state -> {
+          CoordinatorResult<?, CoordinatorRecord> result = operation.apply(state);
+          return new CoordinatorResult<>(result.records(), Errors.NONE, result.appendFuture(), result.replayRecords(), result.isAtomic());
+        },
+        new Reply<Errors>(
+            error -> {
+              if (error != Errors.NONE) {
+                onFailure.accept(error);
+              }
+            },
+            ApiError::error));
+  }
+
+  /** Refuses before the state changes, so that overload does not close the coordinator. */
+  private boolean admitWrite(Reply<?> reply) {
+    boolean isAdmitted = !log.isBacklogged() && partition.getReplica().getAppendError() == ErrorCode.NONE;
+    if (!isAdmitted) {
+      reply.sendError(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+    return isAdmitted;
+  }
+
+  private <T> void execute(
+      WriteOperation<T> operation, @Nullable TransactionId transactionId, int timeoutMillis, Reply<T> reply) {
+    if (!isActive()) {
+      reply.sendError(Errors.NOT_COORDINATOR);
+      return;
+    }
+    CoordinatorResult<T, CoordinatorRecord> result = null;
+    List<CoordinatorRecord> records;
+    List<byte[]> batches;
+    try {
+      result = operation.generateRecords(groups);
+      records = transactionId == null ? result.records() : transactions.removeDuplicates(transactionId, result.records());
+      batches = log.encodeBatches(records, result.isAtomic(), context.loop().getWallClockMillis());
+    } catch (RuntimeException e) {
+      if (!(e instanceof ApiException)) {
+        LOG.warn("A group operation failed on groupId={}", partition.getGroupId(), e);
+      }
+      if (result != null && result.appendFuture() != null) {
+        result.appendFuture().completeExceptionally(e);
+      }
+      sendAfterCommit(reply.errorFactory().apply(ApiError.fromThrowable(e)), reply);
+      return;
+    }
+    if (result.replayRecords()) {
+      applyRecords(transactionId, records);
+    }
+    batches.forEach(batch -> log.appendBatch(batch, transactionId, timeoutMillis));
+    CompletableFuture<Void> appendFuture = result.appendFuture();
+    if (appendFuture != null) {
+      log.awaitCommit(
+          () -> appendFuture.complete(null),
+          () -> appendFuture.completeExceptionally(Errors.NOT_COORDINATOR.exception()));
+    }
+    sendAfterCommit(result.response(), reply);
+  }
+
+  private <T> void sendAfterCommit(T response, Reply<T> reply) {
+    log.awaitCommit(() -> reply.sendResult(response), () -> reply.sendError(Errors.NOT_COORDINATOR));
+  }
+
+  /** A record that cannot be applied closes the coordinator, and is therefore never appended. */
+  private void applyRecords(@Nullable TransactionId transactionId, List<CoordinatorRecord> records) {
+    long offset = log.getNextOffset();
+    try {
+      for (CoordinatorRecord record : records) {
+        applyRecord(offset++, transactionId, record);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("Reloading the consumer groups of groupId={}", partition.getGroupId(), e);
+      close();
+    }
+  }
+
+  private void applyRecord(long offset, @Nullable TransactionId transactionId, CoordinatorRecord record) {
+    long alias = transactionId == null ? RecordBatch.NO_PRODUCER_ID : transactions.addRecord(transactionId, record);
+    groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, record);
+  }
+
+  private void applyOutcome(TransactionId transactionId, boolean committed) {
+    if (!isClosed) {
+      transactions
+          .removeTransaction(transactionId)
+          .ifPresent(
+              alias -> groups.replayEndTransactionMarker(
+                  alias, RecordBatch.NO_PRODUCER_EPOCH, committed ? TransactionResult.COMMIT : TransactionResult.ABORT));
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import io.verdict.protocol.ErrorCode;
+import org.apache.kafka.common.protocol.Errors;
+import io.verdict.protocol.log.GroupIds;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.verdict.protocol.transaction.Limits;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.verdict.server.runtime.LoopContext;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
+import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
+import io.verdict.server.broker.WriteHandler;
+
+/**
+ * The transactions with offsets in one partition and no known outcome. It keeps a delayed or
+ * repeated request from moving an offset back, without sequence numbers:
+ *
+ * <ul>
+ *   <li>While a transaction is pending here, an offset that it has already written is not written
+ *       again. It can have committed only if all its offsets were written.
+ *   <li>Otherwise its shard must confirm that it is undecided, which shows that it has not already
+ *       ended here. Its other requests wait for the same answer, so none overtakes this one.
+ * </ul>
+ */
+final class PendingTransactions {
+  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MAX_SEND_COUNT = 12;
+  private static final int MAX_WAITER_COUNT = 10_000;
+
+  private final LoopContext context;
+  private final WriteHandler writeHandler;
+  private final Map<TransactionId, PendingTransaction> transactions = new HashMap<>();
+  private final Map<TransactionId, Verification> verifications = new LinkedHashMap<>();
+  private long nextAlias;
+  private int waiterCount;
+  private boolean isClosed;
+
+  /**
+   * What one transaction has written.
+   *
+   * @param alias stands for the transaction in Kafka's state machine, which keys on one number
+   */
+  private record PendingTransaction(long alias, Set<WrittenOffset> writtenOffsets, Map<ApiMessage, WrittenOffset> latestOffsets) {}
+
+  /** An offset record without its timestamp, which differs between copies of a request. */
+  private record WrittenOffset(ApiMessage key, OffsetCommitValue value) {
+    static WrittenOffset fromRecord(CoordinatorRecord record) {
+      return new WrittenOffset(record.key(), ((OffsetCommitValue) record.value().message()).duplicate().setCommitTimestamp(0));
+    }
+  }
+
+  private record Verification(long requestId, List<Consumer<Errors>> waiters) {}
+
+  PendingTransactions(LoopContext context, WriteHandler writeHandler) {
+    this.context = context;
+    this.writeHandler = writeHandler;
+  }
+
+  /** Reports NONE if {@code principal} may write offsets for the transaction during the callback. */
+  void admitWrite(TransactionId id, String principal, Consumer<Errors> callback) {
+    if (waiterCount >= MAX_WAITER_COUNT) {
+      callback.accept(Errors.COORDINATOR_NOT_AVAILABLE);
+      return;
+    }
+    waiterCount++;
+    Consumer<Errors> waiter =
+        error -> {
+          waiterCount--;
+          callback.accept(error);
+        };
+    writeHandler.checkTransaction(
+        id,
+        principal,
+        error -> {
+          if (isClosed) {
+            waiter.accept(Errors.NOT_COORDINATOR);
+          } else if (error != ErrorCode.NONE || transactions.containsKey(id)) {
+            waiter.accept(convertError(error));
+          } else {
+            awaitVerification(id, waiter);
+          }
+        });
+  }
+
+  void handleVerification(TransactionVerification response) {
+    Verification verification = verifications.get(response.transactionId());
+    Errors error = convertError(response.error());
+    if (verification != null && verification.requestId() == response.requestId() && error != Errors.COORDINATOR_NOT_AVAILABLE) {
+      finishVerification(response.transactionId(), error);
+    }
+  }
+
+  /**
+   * Returns the records that the transaction has not yet written.
+   *
+   * @throws ApiException if it has written one and replaced it since, or has written too many
+   */
+  List<CoordinatorRecord> removeDuplicates(TransactionId id, List<CoordinatorRecord> records) {
+    PendingTransaction transaction = transactions.get(id);
+    if (transaction == null) {
+      return records;
+    }
+    List<CoordinatorRecord> newRecords = new ArrayList<>();
+    for (CoordinatorRecord record : records) {
+      WrittenOffset offset = WrittenOffset.fromRecord(record);
+      if (!transaction.writtenOffsets().contains(offset)) {
+        newRecords.add(record);
+      } else if (!offset.equals(transaction.latestOffsets().get(record.key()))) {
+        throw Errors.TRANSACTION_ABORTABLE.exception();
+      }
+    }
+    if (transaction.writtenOffsets().size() + newRecords.size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
+      throw Errors.TRANSACTION_ABORTABLE.exception();
+    }
+    return newRecords;
+  }
+
+  /** Notes an appended record, and returns its transaction's alias. */
+  long addRecord(TransactionId id, CoordinatorRecord record) {
+    PendingTransaction transaction =
+        transactions.computeIfAbsent(id, unused -> new PendingTransaction(nextAlias++, new HashSet<>(), new HashMap<>()));
+    WrittenOffset offset = WrittenOffset.fromRecord(record);
+    transaction.writtenOffsets().add(offset);
+    transaction.latestOffsets().put(record.key(), offset);
+    return transaction.alias();
+  }
+
+  /** Returns the transaction's alias if it was pending. */
+  OptionalLong removeTransaction(TransactionId id) {
+    PendingTransaction transaction = transactions.remove(id);
+    return transaction == null ? OptionalLong.empty() : OptionalLong.of(transaction.alias());
+  }
+
+  void close() {
+    isClosed = true;
+    List.copyOf(verifications.keySet()).forEach(id -> finishVerification(id, Errors.NOT_COORDINATOR));
+  }
+
+  private void awaitVerification(TransactionId id, Consumer<Errors> waiter) {
+    Verification verification =
+        verifications.computeIfAbsent(id, unused -> new Verification(context.loop().getRandom().nextLong(), new ArrayList<>()));
+    verification.waiters().add(waiter);
+    if (verification.waiters().size() == 1) {
+      sendVerification(id, verification.requestId(), 0);
+    }
+  }
+
+  private void sendVerification(TransactionId id, long requestId, int sendCount) {
+    Verification verification = verifications.get(id);
+    if (verification == null || verification.requestId() != requestId) {
+      return;
+    }
+    int shardGroupId = GroupIds.getShardGroupId(id.shard());
+    if (!context.cluster().hasQuorum(shardGroupId)) {
+      finishVerification(id, Errors.TRANSACTION_ABORTABLE);
+    } else if (sendCount == MAX_SEND_COUNT) {
+      finishVerification(id, Errors.COORDINATOR_NOT_AVAILABLE);
+    } else {
+      context.cluster().sendToLeader(shardGroupId, new VerifyTransaction(requestId, id));
+      context.loop().schedule(RESEND_NANOS, () -> sendVerification(id, requestId, sendCount + 1));
+    }
+  }
+
+  private void finishVerification(TransactionId id, Errors error) {
+    Objects.requireNonNull(verifications.remove(id)).waiters().forEach(waiter -> waiter.accept(error));
+  }
+
+  /** The abort that follows TRANSACTION_ABORTABLE tells a producer whether it was fenced. */
+  private static Errors convertError(ErrorCode error) {
+    return switch (error) {
+      case NONE -> Errors.NONE;
+      case WRITE_REJECTED, PRODUCER_FENCED -> Errors.TRANSACTION_ABORTABLE;
+      case UNKNOWN_PRODUCER, INVALID_REQUEST -> Errors.INVALID_PRODUCER_ID_MAPPING;
+      case NOT_AUTHORIZED -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+      default -> Errors.COORDINATOR_NOT_AVAILABLE;
+    };
+  }
+}

@@ -1,0 +1,25 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.requests.ApiError;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.function.Function;
+
+/**
+ * The destination of one response, which is sent exactly once.
+ *
+ * @param errorFactory builds the response that carries an error; it may run on any event loop
+ */
+record Reply<T>(Consumer<T> sink, Function<ApiError, T> errorFactory) {
+  void sendResult(T result) {
+    sink.accept(result);
+  }
+
+  void sendError(ApiError error) {
+    sink.accept(errorFactory.apply(error));
+  }
+
+  void sendError(Errors error) {
+    sendError(new ApiError(error, null));
+  }
+}

@@ -1,0 +1,75 @@
+package io.verdict.server.group;
+
+import io.verdict.protocol.metadata.ClusterMetadata;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import io.verdict.server.kafka.KafkaTypes;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.metadata.TopicMetadata;
+import org.apache.kafka.common.Uuid;
+
+/** Checks the names in one client's request against the ACLs and the metadata. */
+record RequestValidator(LoopContext context, String principal) {
+  private static final int MAX_GROUP_ID_LENGTH = 1_024;
+  private static final int MAX_ELEMENT_COUNT = 50_000;
+
+  /**
+   * A topic as a request names it, completed from the metadata.
+   *
+   * @param name empty if the id is unknown
+   * @param id zero if the name is unknown, or if the client may not use it
+   */
+  record Topic(String name, Uuid id, int partitionCount, Errors error) {
+    Errors checkPartition(int partitionIndex) {
+      return error == Errors.NONE && (partitionIndex < 0 || partitionIndex >= partitionCount)
+          ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+          : error;
+    }
+  }
+
+  /** Refuses a request with more groups or partitions than any real client names. */
+  static void checkElementCount(long elementCount) {
+    if (elementCount > MAX_ELEMENT_COUNT) {
+      throw new InvalidRequestException(
+          "Request has %d elements; the limit is %d".formatted(elementCount, MAX_ELEMENT_COUNT));
+    }
+  }
+
+  boolean isAllowed(Operation operation, ResourceType type, String name) {
+    return context.authorizer().isAllowed(principal, operation, type, name);
+  }
+
+  boolean mayDescribeTopic(String name) {
+    return isAllowed(Operation.DESCRIBE, ResourceType.TOPIC, name);
+  }
+
+  Errors checkGroup(Operation operation, String consumerGroupId) {
+    if (context.cluster().getMetadata().getVersion() == 0) {
+      return Errors.COORDINATOR_NOT_AVAILABLE;
+    }
+    if (!isAllowed(operation, ResourceType.GROUP, consumerGroupId)) {
+      return Errors.GROUP_AUTHORIZATION_FAILED;
+    }
+    return consumerGroupId.isEmpty() || consumerGroupId.length() > MAX_GROUP_ID_LENGTH
+        ? Errors.INVALID_GROUP_ID
+        : Errors.NONE;
+  }
+
+  /** Looks a topic up by {@code id}, or by {@code name} if the id is zero. */
+  Topic resolveTopic(Operation operation, String name, Uuid id) {
+    ClusterMetadata metadata = context.cluster().getMetadata();
+    boolean hasId = !id.equals(Uuid.ZERO_UUID);
+    TopicMetadata topic = hasId ? metadata.getTopic(KafkaTypes.toJavaUuid(id)) : metadata.getTopic(name);
+    if (hasId && topic == null) {
+      return new Topic(name, id, 0, Errors.UNKNOWN_TOPIC_ID);
+    }
+    if (!isAllowed(operation, ResourceType.TOPIC, topic == null ? name : topic.name())) {
+      return new Topic(name, id, 0, Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+    return topic == null
+        ? new Topic(name, id, 0, Errors.UNKNOWN_TOPIC_OR_PARTITION)
+        : new Topic(topic.name(), KafkaTypes.toKafkaUuid(topic.topicId()), topic.groupIds().length, Errors.NONE);
+  }
+}

@@ -1,0 +1,90 @@
+package io.verdict.server.group;
+
+import io.verdict.protocol.metadata.ClusterMetadata;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import java.util.HashMap;
+import io.verdict.server.kafka.KafkaTypes;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import org.apache.kafka.common.Uuid;
+
+/** An immutable copy of the topics, as Kafka's state machine reads them. */
+record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Topic> topicsById)
+    implements CoordinatorMetadataImage {
+
+  /** Only leaders serve fetches, so racks are omitted, and moving a replica starts no rebalance. */
+  record Topic(String name, Uuid id, int partitionCount) implements TopicMetadata {
+    @Override
+    public List<String> partitionRacks(int partitionIndex) {
+      return List.of();
+    }
+  }
+
+  /**
+   * The difference between two catalogs.
+   *
+   * @param image the earlier catalog
+   * @param changedTopicIds includes the created topics
+   */
+  record Delta(TopicCatalog image, List<Uuid> createdTopicIds, List<Uuid> changedTopicIds, Set<Uuid> deletedTopicIds)
+      implements CoordinatorMetadataDelta {
+    List<DeletedTopic> listDeletedTopics() {
+      return deletedTopicIds.stream()
+          .map(id -> new DeletedTopic(id, image.topicMetadata(id).orElseThrow().name()))
+          .toList();
+    }
+  }
+
+  static TopicCatalog copyTopics(ClusterMetadata metadata) {
+    TopicCatalog catalog = new TopicCatalog(metadata.getVersion(), new HashMap<>(), new HashMap<>());
+    for (var source : metadata.getTopics()) {
+      Topic topic = new Topic(source.name(), KafkaTypes.toKafkaUuid(source.topicId()), source.groupIds().length);
+      catalog.topicsByName.put(topic.name(), topic);
+      catalog.topicsById.put(topic.id(), topic);
+    }
+    return catalog;
+  }
+
+  Delta computeDelta(TopicCatalog next) {
+    return new Delta(
+        this,
+        List.copyOf(Sets.difference(next.topicIds(), topicIds())),
+        next.topicsById.values().stream().filter(topic -> !topic.equals(topicsById.get(topic.id()))).map(Topic::id).toList(),
+        Sets.difference(topicIds(), next.topicIds()).immutableCopy());
+  }
+
+  @Override
+  public Set<Uuid> topicIds() {
+    return topicsById.keySet();
+  }
+
+  @Override
+  public Set<String> topicNames() {
+    return topicsByName.keySet();
+  }
+
+  @Override
+  public Optional<TopicMetadata> topicMetadata(String name) {
+    return Optional.ofNullable(topicsByName.get(name));
+  }
+
+  @Override
+  public Optional<TopicMetadata> topicMetadata(Uuid id) {
+    return Optional.ofNullable(topicsById.get(id));
+  }
+
+  @Override
+  public CoordinatorMetadataDelta emptyDelta() {
+    return computeDelta(this);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return topicsById.isEmpty();
+  }
+}

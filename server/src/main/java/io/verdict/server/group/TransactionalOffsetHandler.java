@@ -1,0 +1,174 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import java.util.ArrayList;
+import io.verdict.protocol.net.Connection;
+import java.util.function.Consumer;
+import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
+import io.verdict.protocol.ErrorCode;
+import org.apache.kafka.common.protocol.Errors;
+import io.verdict.server.kafka.KafkaProducerId;
+import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.protocol.transaction.Limits;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.group.RequestValidator.Topic;
+import io.verdict.protocol.transaction.TransactionId;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
+
+/** Adds offsets to the transactions of Kafka producers and of native producers. */
+final class TransactionalOffsetHandler {
+  /** Selects the error codes that Kafka's state machine reports for a native request. */
+  private static final int NATIVE_API_VERSION = 6;
+
+  private final GroupLoop loop;
+
+  TransactionalOffsetHandler(GroupLoop loop) {
+    this.loop = loop;
+  }
+
+  void commitOffsets(KafkaRequest request, TxnOffsetCommitRequestData data) {
+    RequestValidator.checkElementCount(data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+    ClientContext client = ClientContext.fromRequest(request);
+    RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
+    if (loop.getContext().authorizer().isReady()
+        && !validator.isAllowed(Operation.WRITE, ResourceType.TRANSACTIONAL_ID, data.transactionalId())) {
+      request.sendResponse(TxnOffsetCommitRequest.getErrorResponse(data, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
+      return;
+    }
+    KafkaProducerId producer = KafkaProducerId.decodeId(data.producerId());
+    int shardCount = Objects.requireNonNull(loop.getContext().cluster().getDescription()).shardCount();
+    commitOffsets(
+        client,
+        data,
+        producer.toTransactionId(data.producerEpoch(), shardCount),
+        producer.getTimeoutMillis(),
+        request::sendResponse);
+  }
+
+  void writeOffsets(Connection connection, WriteOffsets request) {
+    Consumer<TxnOffsetCommitResponseData> sink = response -> connection.send(convertResponse(request.requestId(), response));
+    if (request.offsets().isEmpty() || request.offsets().size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
+      connection.send(
+          new WriteOffsetsResponse(
+              request.requestId(),
+              ErrorCode.WRITE_REJECTED,
+              "The offset count must be from 1 to " + Limits.MAX_OFFSETS_PER_TRANSACTION));
+      return;
+    }
+    ClientContext client =
+        new ClientContext(connection.getPeer().principal(), "", "", ApiKeys.TXN_OFFSET_COMMIT.id, NATIVE_API_VERSION);
+    commitOffsets(client, convertRequest(request), request.transactionId(), request.timeoutMillis(), sink);
+  }
+
+  private void commitOffsets(
+      ClientContext client,
+      TxnOffsetCommitRequestData data,
+      TransactionId transactionId,
+      int timeoutMillis,
+      Consumer<TxnOffsetCommitResponseData> sink) {
+    RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
+    Errors refusal =
+        timeoutMillis < 0 || timeoutMillis > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS
+            ? Errors.INVALID_TRANSACTION_TIMEOUT
+            : validator.checkGroup(Operation.READ, data.groupId());
+    List<TxnOffsetCommitResponseTopic> refusedTopics = new ArrayList<>();
+    if (refusal == Errors.NONE) {
+      data.topics().forEach(topic -> refusedTopics.add(removeInvalidPartitions(validator, topic)));
+      refusedTopics.removeIf(topic -> topic.partitions().isEmpty());
+      data.topics().removeIf(topic -> topic.partitions().isEmpty());
+      if (data.topics().isEmpty()) {
+        sink.accept(new TxnOffsetCommitResponseData().setTopics(refusedTopics));
+        return;
+      }
+    }
+    Reply<TxnOffsetCommitResponseData> reply =
+        new Reply<>(
+            result -> {
+              refusedTopics.addAll(result.topics());
+              sink.accept(result.setTopics(refusedTopics));
+            },
+            error -> TxnOffsetCommitRequest.getErrorResponse(data, error.error()));
+    loop.callCoordinator(
+        refusal,
+        data.groupId(),
+        reply,
+        (coordinator, result) ->
+            coordinator.executeTransactionalWrite(
+                transactionId,
+                timeoutMillis,
+                client.principalName(),
+                groups -> groups.commitTransactionalOffset(client, data),
+                result));
+  }
+
+  /** Returns the errors of the partitions that it removed from {@code requested}. */
+  private static TxnOffsetCommitResponseTopic removeInvalidPartitions(
+      RequestValidator validator, TxnOffsetCommitRequestTopic requested) {
+    Topic topic = validator.resolveTopic(Operation.READ, requested.name(), requested.topicId());
+    requested.setName(topic.name()).setTopicId(topic.id());
+    TxnOffsetCommitResponseTopic refused = new TxnOffsetCommitResponseTopic().setName(topic.name()).setTopicId(topic.id());
+    requested.partitions().removeIf(
+        partition -> {
+          Errors error = topic.checkPartition(partition.partitionIndex());
+          if (error != Errors.NONE) {
+            refused.partitions().add(
+                new TxnOffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex()).setErrorCode(error.code()));
+          }
+          return error != Errors.NONE;
+        });
+    return refused;
+  }
+
+  private static TxnOffsetCommitRequestData convertRequest(WriteOffsets request) {
+    Map<String, TxnOffsetCommitRequestTopic> topics = new LinkedHashMap<>();
+    for (ConsumerOffset offset : request.offsets()) {
+      topics
+          .computeIfAbsent(offset.topic(), name -> new TxnOffsetCommitRequestTopic().setName(name))
+          .partitions()
+          .add(
+              new TxnOffsetCommitRequestPartition()
+                  .setPartitionIndex(offset.partition())
+                  .setCommittedOffset(offset.offset())
+                  .setCommittedLeaderEpoch(offset.leaderEpoch())
+                  .setCommittedMetadata(offset.metadata()));
+    }
+    return new TxnOffsetCommitRequestData()
+        .setGroupId(request.consumerGroupId())
+        .setGenerationIdOrMemberEpoch(request.generationId())
+        .setMemberId(request.memberId())
+        .setGroupInstanceId(request.groupInstanceId())
+        .setTopics(new ArrayList<>(topics.values()));
+  }
+
+  /** Reports the first error. Refused partitions come first, and their errors are permanent. */
+  private static WriteOffsetsResponse convertResponse(long requestId, TxnOffsetCommitResponseData response) {
+    for (TxnOffsetCommitResponseTopic topic : response.topics()) {
+      for (TxnOffsetCommitResponsePartition partition : topic.partitions()) {
+        Errors error = Errors.forCode(partition.errorCode());
+        if (error != Errors.NONE) {
+          ErrorCode code =
+              switch (error) {
+                case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE, COORDINATOR_LOAD_IN_PROGRESS -> ErrorCode.NOT_LEADER;
+                default -> ErrorCode.WRITE_REJECTED;
+              };
+          return new WriteOffsetsResponse(
+              requestId, code, "%s for %s-%d".formatted(error, topic.name(), partition.partitionIndex()));
+        }
+      }
+    }
+    return new WriteOffsetsResponse(requestId, ErrorCode.NONE, "");
+  }
+}
