@@ -1,16 +1,16 @@
 package io.verdict.client;
 
+import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
+import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Collections;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import io.verdict.protocol.transaction.TransactionId;
 import org.apache.kafka.common.utils.Utils;
-import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 
 /**
  * The offsets that one transaction commits for one consumer group.
@@ -23,13 +23,18 @@ record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndM
 
   /** Throws unless {@link #createRequest} yields a request that can be sent. */
   void checkLimits() {
-    long sizeBytes = Utils.utf8Length(member.groupId() + member.memberId() + member.groupInstanceId());
+    long sizeBytes =
+        Utils.utf8Length(member.groupId() + member.memberId() + member.groupInstanceId());
     for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : offsets.entrySet()) {
-      sizeBytes += ENTRY_OVERHEAD_BYTES + Utils.utf8Length(entry.getKey().topic()) + Utils.utf8Length(entry.getValue().metadata());
+      sizeBytes +=
+          ENTRY_OVERHEAD_BYTES
+              + Utils.utf8Length(entry.getKey().topic())
+              + Utils.utf8Length(entry.getValue().metadata());
     }
     if (sizeBytes > MAX_SIZE_BYTES) {
       throw new IllegalArgumentException(
-          "The offsets of one group have %d bytes; the limit is %d".formatted(sizeBytes, MAX_SIZE_BYTES));
+          "The offsets of one group have %d bytes; the limit is %d"
+              .formatted(sizeBytes, MAX_SIZE_BYTES));
     }
   }
 
@@ -42,8 +47,21 @@ record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndM
     List<ConsumerOffset> entries = new ArrayList<>();
     offsets.forEach(
         (partition, offset) ->
-            entries.add(new ConsumerOffset(partition.topic(), partition.partition(), offset.offset(), offset.leaderEpoch().orElse(-1), offset.metadata())));
+            entries.add(
+                new ConsumerOffset(
+                    partition.topic(),
+                    partition.partition(),
+                    offset.offset(),
+                    offset.leaderEpoch().orElse(-1),
+                    offset.metadata())));
     return new WriteOffsets(
-        requestId, transactionId, timeoutMillis, member.groupId(), member.generationId(), member.memberId(), member.groupInstanceId().orElse(null), entries);
+        requestId,
+        transactionId,
+        timeoutMillis,
+        member.groupId(),
+        member.generationId(),
+        member.memberId(),
+        member.groupInstanceId().orElse(null),
+        entries);
   }
 }

@@ -1,19 +1,19 @@
 package io.verdict.client;
 
-import io.verdict.protocol.metadata.BrokerMetadata;
-import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Limits;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.verdict.protocol.metadata.OffsetsTopic;
-import java.util.function.Predicate;
 import java.util.concurrent.TimeUnit;
-import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers transactions' consumer offsets to the group coordinators, until each write is
@@ -76,7 +76,10 @@ final class OffsetSender {
     for (OffsetWrite other : writes.values()) {
       if (other.offsets.overlaps(offsets)) {
         listener.onOffsetsFailed(
-            transaction, "Transaction " + other.transaction + " has offsets for the same partition, and no outcome yet");
+            transaction,
+            "Transaction "
+                + other.transaction
+                + " has offsets for the same partition, and no outcome yet");
         return;
       }
     }
@@ -98,7 +101,9 @@ final class OffsetSender {
       write.resendNanos = loop.getMonotonicNanos();
     } else {
       listener.onOffsetsFailed(
-          write.transaction, "Group '%s' refused the offsets: %s".formatted(write.offsets.member().groupId(), response.detail()));
+          write.transaction,
+          "Group '%s' refused the offsets: %s"
+              .formatted(write.offsets.member().groupId(), response.detail()));
     }
   }
 
@@ -128,7 +133,8 @@ final class OffsetSender {
     Transaction transaction = write.transaction;
     long nowNanos = loop.getMonotonicNanos();
     write.resendNanos = nowNanos;
-    write.groupId = OffsetsTopic.findPartition(view.getMetadata(), write.offsets.member().groupId());
+    write.groupId =
+        OffsetsTopic.findPartition(view.getMetadata(), write.offsets.member().groupId());
     Connection connection;
     if (write.groupId == OffsetsTopic.NO_PARTITION) {
       connection = connectToAnyBroker();
@@ -141,7 +147,9 @@ final class OffsetSender {
     }
     if (connection != null && connection.isWritable()) {
       long remainingMillis = TimeUnit.NANOSECONDS.toMillis(transaction.deadlineNanos - nowNanos);
-      connection.send(write.offsets.createRequest(write.requestId, transaction.id, (int) Math.max(remainingMillis, 1)));
+      connection.send(
+          write.offsets.createRequest(
+              write.requestId, transaction.id, (int) Math.max(remainingMillis, 1)));
       write.resendNanos = nowNanos + RESEND_NANOS;
     }
   }

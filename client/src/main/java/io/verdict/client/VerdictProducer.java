@@ -1,10 +1,5 @@
 package io.verdict.client;
 
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import java.util.Objects;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyHandle;
@@ -13,10 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -229,7 +228,9 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * @throws IllegalStateException after a commit call for {@code transaction}
    */
   public void sendOffsetsToTransaction(
-      Transaction transaction, Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata groupMetadata) {
+      Transaction transaction,
+      Map<TopicPartition, OffsetAndMetadata> offsets,
+      ConsumerGroupMetadata groupMetadata) {
     checkOwner(transaction);
     synchronized (transaction.lock) {
       checkNotCommitting(transaction);
@@ -240,7 +241,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
           transaction.getOffsets().forEach(GroupOffsets::checkLimits);
         }
       } catch (RuntimeException exception) {
-        abortLocally(transaction, AbortReason.WRITE_FAILED, "sendOffsetsToTransaction failed: " + exception);
+        abortLocally(
+            transaction, AbortReason.WRITE_FAILED, "sendOffsetsToTransaction failed: " + exception);
         throw exception;
       }
     }

@@ -37,10 +37,14 @@ public final class KeyedLog {
   }
 
   /** Returns the size of the keys and values of {@link #listRecords}. */
-  public long getSizeBytes() { return state.keyedRecords.getSizeBytes(); }
+  public long getSizeBytes() {
+    return state.keyedRecords.getSizeBytes();
+  }
 
   /** Returns whether {@link #listRecords} has a record with {@code key}. */
-  public boolean containsKey(byte[] key) { return state.keyedRecords.containsKey(key); }
+  public boolean containsKey(byte[] key) {
+    return state.keyedRecords.containsKey(key);
+  }
 
   /** Returns the batches that follow {@link #listRecords}, up to the log end offset. */
   public List<UnstableBatch> listUnstableBatches() {

@@ -41,9 +41,13 @@ public final class KeyedRecords {
     return List.copyOf(recordsByKey.values());
   }
 
-  long getSizeBytes() { return sizeBytes; }
+  long getSizeBytes() {
+    return sizeBytes;
+  }
 
-  boolean containsKey(byte[] key) { return recordsByKey.containsKey(ByteBuffer.wrap(key)); }
+  boolean containsKey(byte[] key) {
+    return recordsByKey.containsKey(ByteBuffer.wrap(key));
+  }
 
   List<WriteEntry> listUnstableWrites() {
     return List.copyOf(unstableWrites);
@@ -71,8 +75,11 @@ public final class KeyedRecords {
       if (record.hasKey()) {
         byte[] key = copyBytes(record.key());
         KeyedRecord previous = recordsByKey.remove(ByteBuffer.wrap(key));
-if (previous != null) { sizeBytes -= previous.key().length + previous.value().length; }
-if (record.hasValue()) { putRecord(new KeyedRecord(record.offset(), key, copyBytes(record.value())));
+        if (previous != null) {
+          sizeBytes -= previous.key().length + previous.value().length;
+        }
+        if (record.hasValue()) {
+          putRecord(new KeyedRecord(record.offset(), key, copyBytes(record.value())));
         }
       }
     }

@@ -75,7 +75,11 @@ record TransactionRequest(
   static TransactionRequest fromMessage(Connection connection, VerifyTransaction message) {
     return new TransactionRequest(
         new Requester(connection, Requester.VERIFIER, message.requestId()),
-        message.transactionId(), false, null, null, NO_PARTICIPANTS);
+        message.transactionId(),
+        false,
+        null,
+        null,
+        NO_PARTICIPANTS);
   }
 
   /** Returns why this request is invalid in any state, or NONE. */

@@ -1,33 +1,33 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.acl.AclOperation;
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
-import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
-import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
-import org.apache.kafka.common.message.DeleteGroupsRequestData;
-import org.apache.kafka.common.message.DeleteGroupsResponseData;
-import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.requests.DescribeGroupsResponse;
-import org.apache.kafka.common.message.DescribeGroupsResponseData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
-import org.apache.kafka.common.protocol.Errors;
-import io.verdict.server.kafka.KafkaRequest;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import org.apache.kafka.common.message.ListGroupsResponseData;
-import io.verdict.server.runtime.LoopContext;
 import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.server.runtime.LoopContext;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
-import org.apache.kafka.timeline.SnapshotRegistry;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.verdict.protocol.metadata.TopicMetadata;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.timeline.SnapshotRegistry;
 
 /** Serves one request that lists, describes or deletes groups. */
 final class AdminHandler {
@@ -52,26 +52,35 @@ final class AdminHandler {
     LoopContext context = loop.getContext();
     int[] groupIds =
         Arrays.stream(topic == null ? new int[0] : topic.groupIds())
-            .filter(groupId -> context.cluster().getLeaderId(groupId) == context.identity().nodeId())
+            .filter(
+                groupId -> context.cluster().getLeaderId(groupId) == context.identity().nodeId())
             .toArray();
-    ResponseCollector<ListGroupsResponseData> collector = new ResponseCollector<>(groupIds.length, this::sendGroupList);
+    ResponseCollector<ListGroupsResponseData> collector =
+        new ResponseCollector<>(groupIds.length, this::sendGroupList);
     for (int groupId : groupIds) {
       // This is the error that clients retry on the same broker.
       Reply<ListGroupsResponseData> reply =
-          collector.addPart(error -> new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+          collector.addPart(
+              error ->
+                  new ListGroupsResponseData()
+                      .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
       loop.queryPartition(
           groupId,
           new ListGroupsResponseData(),
           reply,
           (coordinator, result) ->
               coordinator.executeRead(
-                  groups -> new ListGroupsResponseData().setGroups(groups.listGroups(data.statesFilter(), data.typesFilter(), LATEST)),
+                  groups ->
+                      new ListGroupsResponseData()
+                          .setGroups(
+                              groups.listGroups(data.statesFilter(), data.typesFilter(), LATEST)),
                   result));
     }
   }
 
   private void sendGroupList(List<ListGroupsResponseData> parts) {
-    boolean mayListAll = validator.isAllowed(Operation.DESCRIBE, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME);
+    boolean mayListAll =
+        validator.isAllowed(Operation.DESCRIBE, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME);
     ListGroupsResponseData response = new ListGroupsResponseData();
     for (ListGroupsResponseData part : parts) {
       if (part.errorCode() != Errors.NONE.code()) {
@@ -79,7 +88,11 @@ final class AdminHandler {
         return;
       }
       part.groups().stream()
-          .filter(group -> mayListAll || validator.isAllowed(Operation.DESCRIBE, ResourceType.GROUP, group.groupId()))
+          .filter(
+              group ->
+                  mayListAll
+                      || validator.isAllowed(
+                          Operation.DESCRIBE, ResourceType.GROUP, group.groupId()))
           .forEach(response.groups()::add);
     }
     request.sendResponse(response);
@@ -107,7 +120,8 @@ final class AdminHandler {
           name,
           collector.addPart(error -> DescribeGroupsResponse.groupError(name, error.error())),
           (coordinator, result) ->
-              coordinator.executeRead(groups -> groups.describeGroups(client, List.of(name), LATEST).get(0), result));
+              coordinator.executeRead(
+                  groups -> groups.describeGroups(client, List.of(name), LATEST).get(0), result));
     }
   }
 
@@ -119,18 +133,23 @@ final class AdminHandler {
             groups ->
                 request.sendResponse(
                     new ConsumerGroupDescribeResponseData()
-                        .setGroups(groups.stream().map(group -> authorizeDescription(group, data)).toList())));
+                        .setGroups(
+                            groups.stream()
+                                .map(group -> authorizeDescription(group, data))
+                                .toList())));
     for (String name : names) {
       loop.callCoordinator(
           validator.checkGroup(Operation.DESCRIBE, name),
           name,
           collector.addPart(error -> createDescriptionError(name, error.error())),
           (coordinator, result) ->
-              coordinator.executeRead(groups -> groups.consumerGroupDescribe(List.of(name), LATEST).get(0), result));
+              coordinator.executeRead(
+                  groups -> groups.consumerGroupDescribe(List.of(name), LATEST).get(0), result));
     }
   }
 
-  private DescribedGroup authorizeDescription(DescribedGroup group, ConsumerGroupDescribeRequestData data) {
+  private DescribedGroup authorizeDescription(
+      DescribedGroup group, ConsumerGroupDescribeRequestData data) {
     boolean mayDescribeTopics =
         group.members().stream()
             .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
@@ -164,7 +183,8 @@ final class AdminHandler {
             parts -> {
               DeleteGroupsResponseData response = new DeleteGroupsResponseData();
               // An element belongs to one collection.
-              parts.forEach(part -> part.forEach(result -> response.results().add(result.duplicate())));
+              parts.forEach(
+                  part -> part.forEach(result -> response.results().add(result.duplicate())));
               request.sendResponse(response);
             });
     for (String name : names) {
@@ -172,7 +192,9 @@ final class AdminHandler {
           validator.checkGroup(Operation.DELETE, name),
           name,
           collector.addPart(error -> createDeletionError(name, error.error())),
-          (coordinator, result) -> coordinator.executeWrite(groups -> groups.deleteGroups(client, List.of(name)), result));
+          (coordinator, result) ->
+              coordinator.executeWrite(
+                  groups -> groups.deleteGroups(client, List.of(name)), result));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
-import java.net.InetAddress;
 import com.google.common.net.InetAddresses;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import io.verdict.server.kafka.KafkaRequest;
+import java.net.InetAddress;
 import java.util.Objects;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
 /** The sender of a request, as Kafka's state machine sees it. */
 record ClientContext(

@@ -1,21 +1,22 @@
 package io.verdict.server.group;
 
+import com.google.common.base.Throwables;
+import io.verdict.protocol.net.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
-import org.apache.kafka.common.protocol.Errors;
-import io.verdict.protocol.net.EventLoop;
-import java.util.function.Function;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.base.Throwables;
-import java.util.concurrent.TimeUnit;
 
 /** Runs the timeouts and background tasks of Kafka's state machine on the event loop. */
-final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
+final class CoordinatorTimers
+    implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
   private static final long RETRY_BACKOFF_MILLIS = 500;
 
   private final EventLoop loop;
@@ -27,7 +28,8 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord>, Co
   @FunctionalInterface
   interface OperationExecutor {
     void executeOperation(
-        Function<GroupCoordinatorShard, CoordinatorResult<?, CoordinatorRecord>> operation, Consumer<Errors> onFailure);
+        Function<GroupCoordinatorShard, CoordinatorResult<?, CoordinatorRecord>> operation,
+        Consumer<Errors> onFailure);
   }
 
   CoordinatorTimers(EventLoop loop, OperationExecutor executor) {
@@ -36,21 +38,40 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord>, Co
   }
 
   @Override
-  public void schedule(String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+  public void schedule(
+      String key,
+      long delay,
+      TimeUnit unit,
+      boolean retry,
+      TimeoutOperation<CoordinatorRecord> operation) {
     schedule(key, delay, unit, retry, RETRY_BACKOFF_MILLIS, operation);
   }
 
   @Override
   public void schedule(
-      String key, long delay, TimeUnit unit, boolean retry, long retryBackoffMillis, TimeoutOperation<CoordinatorRecord> operation) {
+      String key,
+      long delay,
+      TimeUnit unit,
+      boolean retry,
+      long retryBackoffMillis,
+      TimeoutOperation<CoordinatorRecord> operation) {
     cancel(key);
     if (!isClosed) {
-      timers.put(key, loop.schedule(Math.max(0, unit.toNanos(delay)), () -> runOperation(key, retry, retryBackoffMillis, operation)));
+      timers.put(
+          key,
+          loop.schedule(
+              Math.max(0, unit.toNanos(delay)),
+              () -> runOperation(key, retry, retryBackoffMillis, operation)));
     }
   }
 
   @Override
-  public void scheduleIfAbsent(String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+  public void scheduleIfAbsent(
+      String key,
+      long delay,
+      TimeUnit unit,
+      boolean retry,
+      TimeoutOperation<CoordinatorRecord> operation) {
     if (!isScheduled(key)) {
       schedule(key, delay, unit, retry, operation);
     }
@@ -58,7 +79,8 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord>, Co
 
   /** The only task of consumer groups matches a subscription pattern against the topic names. */
   @Override
-  public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+  public <R> boolean schedule(
+      String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
     if (isScheduled(key)) {
       return false;
     }
@@ -85,19 +107,32 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord>, Co
     timers.clear();
   }
 
-  /** An operation that the log refused has not run, so it is repeated even without {@code retry}. */
-  private void runOperation(String key, boolean retry, long retryBackoffMillis, TimeoutOperation<CoordinatorRecord> operation) {
+  /**
+   * An operation that the log refused has not run, so it is repeated even without {@code retry}.
+   */
+  private void runOperation(
+      String key,
+      boolean retry,
+      long retryBackoffMillis,
+      TimeoutOperation<CoordinatorRecord> operation) {
     timers.remove(key);
     executor.executeOperation(
         groups -> operation.generateRecords(),
         error -> {
           if ((retry || error == Errors.COORDINATOR_NOT_AVAILABLE) && !isScheduled(key)) {
-            schedule(key, retryBackoffMillis, TimeUnit.MILLISECONDS, retry, retryBackoffMillis, operation);
+            schedule(
+                key,
+                retryBackoffMillis,
+                TimeUnit.MILLISECONDS,
+                retry,
+                retryBackoffMillis,
+                operation);
           }
         });
   }
 
-  private static <R> CoordinatorResult<Void, CoordinatorRecord> runTask(TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+  private static <R> CoordinatorResult<Void, CoordinatorRecord> runTask(
+      TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
     R result;
     try {
       result = task.run();

@@ -1,17 +1,15 @@
 package io.verdict.server.group;
 
+import io.verdict.protocol.InvariantViolation;
 import io.verdict.server.kafka.ApiHandler;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
+import io.verdict.server.kafka.KafkaLoop;
+import io.verdict.server.kafka.KafkaRequest;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
-import io.verdict.protocol.InvariantViolation;
 import org.apache.kafka.common.message.JoinGroupRequestData;
-import io.verdict.server.kafka.KafkaLoop;
-import io.verdict.server.kafka.KafkaRequest;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -19,6 +17,8 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 
 /** The table of group APIs. Registration loads none of the handlers' classes. */
 final class GroupApis {
@@ -44,20 +44,36 @@ final class GroupApis {
 
   private static void dispatchRequest(GroupLoop loop, KafkaRequest request, ApiMessage data) {
     switch (request.getHeader().apiKey()) {
-      case JOIN_GROUP -> new MembershipHandler(loop, request).joinGroup((JoinGroupRequestData) data);
-      case SYNC_GROUP -> new MembershipHandler(loop, request).syncGroup((SyncGroupRequestData) data);
-      case HEARTBEAT -> new MembershipHandler(loop, request).handleClassicHeartbeat((HeartbeatRequestData) data);
-      case LEAVE_GROUP -> new MembershipHandler(loop, request).leaveGroup((LeaveGroupRequestData) data);
-      case CONSUMER_GROUP_HEARTBEAT -> new MembershipHandler(loop, request).handleConsumerHeartbeat((ConsumerGroupHeartbeatRequestData) data);
-      case OFFSET_COMMIT -> new OffsetHandler(loop, request).commitOffsets((OffsetCommitRequestData) data);
-      case OFFSET_FETCH -> new OffsetHandler(loop, request).fetchOffsets((OffsetFetchRequestData) data);
-      case OFFSET_DELETE -> new OffsetHandler(loop, request).deleteOffsets((OffsetDeleteRequestData) data);
-      case TXN_OFFSET_COMMIT -> new TransactionalOffsetHandler(loop).commitOffsets(request, (TxnOffsetCommitRequestData) data);
+      case JOIN_GROUP ->
+          new MembershipHandler(loop, request).joinGroup((JoinGroupRequestData) data);
+      case SYNC_GROUP ->
+          new MembershipHandler(loop, request).syncGroup((SyncGroupRequestData) data);
+      case HEARTBEAT ->
+          new MembershipHandler(loop, request).handleClassicHeartbeat((HeartbeatRequestData) data);
+      case LEAVE_GROUP ->
+          new MembershipHandler(loop, request).leaveGroup((LeaveGroupRequestData) data);
+      case CONSUMER_GROUP_HEARTBEAT ->
+          new MembershipHandler(loop, request)
+              .handleConsumerHeartbeat((ConsumerGroupHeartbeatRequestData) data);
+      case OFFSET_COMMIT ->
+          new OffsetHandler(loop, request).commitOffsets((OffsetCommitRequestData) data);
+      case OFFSET_FETCH ->
+          new OffsetHandler(loop, request).fetchOffsets((OffsetFetchRequestData) data);
+      case OFFSET_DELETE ->
+          new OffsetHandler(loop, request).deleteOffsets((OffsetDeleteRequestData) data);
+      case TXN_OFFSET_COMMIT ->
+          new TransactionalOffsetHandler(loop)
+              .commitOffsets(request, (TxnOffsetCommitRequestData) data);
       case LIST_GROUPS -> new AdminHandler(loop, request).listGroups((ListGroupsRequestData) data);
-      case DESCRIBE_GROUPS -> new AdminHandler(loop, request).describeClassicGroups((DescribeGroupsRequestData) data);
-      case CONSUMER_GROUP_DESCRIBE -> new AdminHandler(loop, request).describeConsumerGroups((ConsumerGroupDescribeRequestData) data);
-      case DELETE_GROUPS -> new AdminHandler(loop, request).deleteGroups((DeleteGroupsRequestData) data);
-      default -> throw new InvariantViolation("No group handler for " + request.getHeader().apiKey());
+      case DESCRIBE_GROUPS ->
+          new AdminHandler(loop, request).describeClassicGroups((DescribeGroupsRequestData) data);
+      case CONSUMER_GROUP_DESCRIBE ->
+          new AdminHandler(loop, request)
+              .describeConsumerGroups((ConsumerGroupDescribeRequestData) data);
+      case DELETE_GROUPS ->
+          new AdminHandler(loop, request).deleteGroups((DeleteGroupsRequestData) data);
+      default ->
+          throw new InvariantViolation("No group handler for " + request.getHeader().apiKey());
     }
   }
 }

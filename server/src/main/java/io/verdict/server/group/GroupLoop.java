@@ -1,28 +1,28 @@
 package io.verdict.server.group;
 
-import java.util.function.BiConsumer;
-import io.verdict.server.broker.Broker;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.cluster.ClusterView;
-import org.apache.kafka.common.protocol.Errors;
-import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.InvariantViolation;
-import io.verdict.server.kafka.KafkaLoop;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.KeyedLog;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.WriteHandler;
+import io.verdict.server.kafka.KafkaLoop;
+import io.verdict.server.runtime.LoopContext;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.verdict.server.runtime.LoopContext;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.verdict.protocol.metadata.OffsetsTopic;
-import io.verdict.server.broker.Partition;
-import java.util.concurrent.TimeUnit;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
-import java.util.TreeMap;
-import io.verdict.server.broker.WriteHandler;
-import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 
 /**
  * One event loop's part of the group service: it routes requests to the loop that owns a consumer
@@ -46,28 +46,36 @@ final class GroupLoop {
     OffsetsTopicCreator creator = new OffsetsTopicCreator(context.cluster());
     kafka.setGroupCoordinatorLocator(creator::findCoordinator);
     GroupApis.registerHandlers(kafka, this);
-    context.dispatcher().register(
-        WriteOffsets.class,
-        (connection, request) -> {
-          creator.createTopicIfAbsent();
-          new TransactionalOffsetHandler(this).writeOffsets(connection, request);
-        });
-    context.dispatcher().register(
-        TransactionVerification.class,
-        (connection, response) ->
-            listCoordinators().forEach(coordinator -> coordinator.getTransactions().handleVerification(response)));
+    context
+        .dispatcher()
+        .register(
+            WriteOffsets.class,
+            (connection, request) -> {
+              creator.createTopicIfAbsent();
+              new TransactionalOffsetHandler(this).writeOffsets(connection, request);
+            });
+    context
+        .dispatcher()
+        .register(
+            TransactionVerification.class,
+            (connection, response) ->
+                listCoordinators()
+                    .forEach(
+                        coordinator -> coordinator.getTransactions().handleVerification(response)));
     Broker broker = kafka.getBroker();
     if (broker != null) {
       broker.addListener(this::handlePartitionChange);
-      context.cluster().addListener(
-          new ClusterView.Listener() {
-            @Override
-            public void onMetadataChange(int[] changedGroupIds) {
-              if (changedGroupIds.length > 0) {
-                listCoordinators().forEach(coordinator -> coordinator.refreshTopics());
-              }
-            }
-          });
+      context
+          .cluster()
+          .addListener(
+              new ClusterView.Listener() {
+                @Override
+                public void onMetadataChange(int[] changedGroupIds) {
+                  if (changedGroupIds.length > 0) {
+                    listCoordinators().forEach(coordinator -> coordinator.refreshTopics());
+                  }
+                }
+              });
     }
   }
 
@@ -85,20 +93,29 @@ final class GroupLoop {
    * @param refusal the result of validation; unless it is NONE, it is the response
    */
   <T> void callCoordinator(
-      Errors refusal, String consumerGroupId, Reply<T> reply, BiConsumer<PartitionCoordinator, Reply<T>> operation) {
+      Errors refusal,
+      String consumerGroupId,
+      Reply<T> reply,
+      BiConsumer<PartitionCoordinator, Reply<T>> operation) {
     int groupId = OffsetsTopic.findPartition(getMetadata(), consumerGroupId);
     if (refusal != Errors.NONE) {
       reply.sendError(refusal);
     } else if (groupId == OffsetsTopic.NO_PARTITION) {
       reply.sendError(Errors.NOT_COORDINATOR);
     } else {
-      callOwner(groupId, reply, (owner, ownerReply) -> owner.runOperation(groupId, ownerReply, operation));
+      callOwner(
+          groupId,
+          reply,
+          (owner, ownerReply) -> owner.runOperation(groupId, ownerReply, operation));
     }
   }
 
   /** As {@link #callCoordinator}, but a partition without records yields {@code emptyResult}. */
   <T> void queryPartition(
-      int groupId, T emptyResult, Reply<T> reply, BiConsumer<PartitionCoordinator, Reply<T>> operation) {
+      int groupId,
+      T emptyResult,
+      Reply<T> reply,
+      BiConsumer<PartitionCoordinator, Reply<T>> operation) {
     callOwner(
         groupId,
         reply,
@@ -112,7 +129,8 @@ final class GroupLoop {
         });
   }
 
-  private <T> void callOwner(int groupId, Reply<T> reply, BiConsumer<GroupLoop, Reply<T>> operation) {
+  private <T> void callOwner(
+      int groupId, Reply<T> reply, BiConsumer<GroupLoop, Reply<T>> operation) {
     if (node.getLoop(GroupIds.getLoopIndex(groupId, getContext().loopCount())) == null) {
       reply.sendError(Errors.COORDINATOR_LOAD_IN_PROGRESS);
       return;
@@ -185,7 +203,9 @@ final class GroupLoop {
     KeyedLog log = Objects.requireNonNull(partition.getKeyedLog());
     long nowNanos = kafka.getEventLoop().getMonotonicNanos();
     // A closed coordinator of this leader epoch may have left writes that are still uncommitted.
-    if (factory == null || log.getNextOffset() != partition.getLogEndOffset() || nowNanos < earliestLoadNanos) {
+    if (factory == null
+        || log.getNextOffset() != partition.getLogEndOffset()
+        || nowNanos < earliestLoadNanos) {
       return null;
     }
     WriteHandler writeHandler = Objects.requireNonNull(kafka.getBroker()).getWriteHandler();
@@ -195,7 +215,8 @@ final class GroupLoop {
     } catch (InvariantViolation e) {
       throw e;
     } catch (RuntimeException e) {
-      // Halting would stop every replica of this partition in turn, with all their other partitions.
+      // Halting would stop every replica of this partition in turn, with all their other
+      // partitions.
       LOG.error("Cannot load the consumer groups of groupId={}", partition.getGroupId(), e);
       coordinator.close();
       earliestLoadNanos = nowNanos + FAILED_LOAD_BACKOFF_NANOS;

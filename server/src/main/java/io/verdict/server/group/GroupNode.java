@@ -1,10 +1,10 @@
 package io.verdict.server.group;
 
+import io.verdict.server.kafka.KafkaLoop;
+import io.verdict.server.runtime.Worker;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import io.verdict.server.kafka.KafkaLoop;
 import org.jspecify.annotations.Nullable;
-import io.verdict.server.runtime.Worker;
 
 /** The group state that all of a node's event loops share. It is thread-safe. */
 public final class GroupNode {

@@ -1,30 +1,30 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.requests.ApiError;
+import io.verdict.protocol.security.Operation;
+import io.verdict.server.kafka.KafkaRequest;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
-import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.message.JoinGroupResponseData;
-import io.verdict.server.kafka.KafkaRequest;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
-import org.apache.kafka.common.requests.LeaveGroupResponse;
-import org.apache.kafka.common.message.LeaveGroupResponseData;
-import java.util.List;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.verdict.protocol.security.Operation;
-import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one membership request of the classic protocol or of KIP-848. */
 final class MembershipHandler {
@@ -53,7 +53,10 @@ final class MembershipHandler {
     Reply<JoinGroupResponseData> reply =
         new Reply<>(
             response -> request.sendResponse(new JoinGroupResponse(response, version).data()),
-            error -> new JoinGroupResponseData().setMemberId(data.memberId()).setErrorCode(error.error().code()));
+            error ->
+                new JoinGroupResponseData()
+                    .setMemberId(data.memberId())
+                    .setErrorCode(error.error().code()));
     if (data.sessionTimeoutMs() < GroupCoordinatorConfig.GROUP_MIN_SESSION_TIMEOUT_MS_DEFAULT
         || data.sessionTimeoutMs() > GroupCoordinatorConfig.GROUP_MAX_SESSION_TIMEOUT_MS_DEFAULT) {
       reply.sendError(Errors.INVALID_SESSION_TIMEOUT);
@@ -64,14 +67,19 @@ final class MembershipHandler {
         reply,
         (coordinator, result) ->
             coordinator.executeDeferred(
-                (groups, future) -> groups.classicGroupJoin(client, data, future, /* topologyCleanupHandled= */ true),
+                (groups, future) ->
+                    groups.classicGroupJoin(
+                        client, data, future, /* topologyCleanupHandled= */ true),
                 result));
   }
 
   void syncGroup(SyncGroupRequestData data) {
     Reply<SyncGroupResponseData> reply =
-        new Reply<>(request::sendResponse, error -> new SyncGroupResponseData().setErrorCode(error.error().code()));
-    if (!new SyncGroupRequest(data, request.getVersion()).areMandatoryProtocolTypeAndNamePresent()) {
+        new Reply<>(
+            request::sendResponse,
+            error -> new SyncGroupResponseData().setErrorCode(error.error().code()));
+    if (!new SyncGroupRequest(data, request.getVersion())
+        .areMandatoryProtocolTypeAndNamePresent()) {
       reply.sendError(Errors.INCONSISTENT_GROUP_PROTOCOL);
       return;
     }
@@ -79,7 +87,8 @@ final class MembershipHandler {
         data.groupId(),
         reply,
         (coordinator, result) ->
-            coordinator.executeDeferred((groups, future) -> groups.classicGroupSync(client, data, future), result));
+            coordinator.executeDeferred(
+                (groups, future) -> groups.classicGroupSync(client, data, future), result));
   }
 
   void handleClassicHeartbeat(HeartbeatRequestData data) {
@@ -87,12 +96,18 @@ final class MembershipHandler {
     Reply<HeartbeatResponseData> reply =
         new Reply<>(
             request::sendResponse,
-            error -> new HeartbeatResponseData().setErrorCode(
-                (error.is(Errors.COORDINATOR_LOAD_IN_PROGRESS) ? Errors.NONE : error.error()).code()));
+            error ->
+                new HeartbeatResponseData()
+                    .setErrorCode(
+                        (error.is(Errors.COORDINATOR_LOAD_IN_PROGRESS)
+                                ? Errors.NONE
+                                : error.error())
+                            .code()));
     callCoordinator(
         data.groupId(),
         reply,
-        (coordinator, result) -> coordinator.executeWrite(groups -> groups.classicGroupHeartbeat(client, data), result));
+        (coordinator, result) ->
+            coordinator.executeWrite(groups -> groups.classicGroupHeartbeat(client, data), result));
   }
 
   void leaveGroup(LeaveGroupRequestData data) {
@@ -107,7 +122,8 @@ final class MembershipHandler {
     callCoordinator(
         data.groupId(),
         reply,
-        (coordinator, result) -> coordinator.executeWrite(groups -> groups.classicGroupLeave(client, data), result));
+        (coordinator, result) ->
+            coordinator.executeWrite(groups -> groups.classicGroupLeave(client, data), result));
   }
 
   /** A missing group is reported for each member. */
@@ -117,8 +133,13 @@ final class MembershipHandler {
       return response.setErrorCode(error.code());
     }
     for (MemberIdentity member : data.members()) {
-      response.members().add(
-          new MemberResponse().setMemberId(member.memberId()).setGroupInstanceId(member.groupInstanceId()).setErrorCode(error.code()));
+      response
+          .members()
+          .add(
+              new MemberResponse()
+                  .setMemberId(member.memberId())
+                  .setGroupInstanceId(member.groupInstanceId())
+                  .setErrorCode(error.code()));
     }
     return response;
   }
@@ -127,20 +148,30 @@ final class MembershipHandler {
     Reply<ConsumerGroupHeartbeatResponseData> reply =
         new Reply<>(
             request::sendResponse,
-            error -> new ConsumerGroupHeartbeatResponseData().setErrorCode(error.error().code()).setErrorMessage(error.message()));
+            error ->
+                new ConsumerGroupHeartbeatResponseData()
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message()));
     String defect = findDefect(data);
     List<String> topics = Objects.requireNonNullElse(data.subscribedTopicNames(), List.of());
     if (defect != null) {
       reply.sendError(new ApiError(Errors.INVALID_REQUEST, defect));
-    } else if (data.serverAssignor() != null && !StateMachineFactory.ASSIGNORS.contains(data.serverAssignor())) {
-      reply.sendError(new ApiError(Errors.UNSUPPORTED_ASSIGNOR, "group.remote.assignor must be one of " + StateMachineFactory.ASSIGNORS));
-    } else if (loop.getContext().authorizer().isReady() && !topics.stream().allMatch(validator::mayDescribeTopic)) {
+    } else if (data.serverAssignor() != null
+        && !StateMachineFactory.ASSIGNORS.contains(data.serverAssignor())) {
+      reply.sendError(
+          new ApiError(
+              Errors.UNSUPPORTED_ASSIGNOR,
+              "group.remote.assignor must be one of " + StateMachineFactory.ASSIGNORS));
+    } else if (loop.getContext().authorizer().isReady()
+        && !topics.stream().allMatch(validator::mayDescribeTopic)) {
       reply.sendError(Errors.TOPIC_AUTHORIZATION_FAILED);
     } else {
       callCoordinator(
           data.groupId(),
           reply,
-          (coordinator, result) -> coordinator.executeWrite(groups -> groups.consumerGroupHeartbeat(client, data), result));
+          (coordinator, result) ->
+              coordinator.executeWrite(
+                  groups -> groups.consumerGroupHeartbeat(client, data), result));
     }
   }
 
@@ -157,7 +188,8 @@ final class MembershipHandler {
       return "instanceId and rackId must be null or not empty";
     } else if (isStaticLeave && data.instanceId() == null) {
       return "memberEpoch=" + epoch + " requires an instanceId";
-    } else if (data.subscribedTopicRegex() != null && data.subscribedTopicRegex().length() > MAX_REGEX_LENGTH) {
+    } else if (data.subscribedTopicRegex() != null
+        && data.subscribedTopicRegex().length() > MAX_REGEX_LENGTH) {
       return "subscribedTopicRegex exceeds " + MAX_REGEX_LENGTH + " characters";
     } else if (epoch == 0 && !isCompleteJoin(data)) {
       return "memberEpoch=0 requires rebalanceTimeoutMs, a subscription and empty topicPartitions";
@@ -177,7 +209,10 @@ final class MembershipHandler {
   }
 
   private <T> void callCoordinator(
-      String consumerGroupId, Reply<T> reply, BiConsumer<PartitionCoordinator, Reply<T>> operation) {
-    loop.callCoordinator(validator.checkGroup(Operation.READ, consumerGroupId), consumerGroupId, reply, operation);
+      String consumerGroupId,
+      Reply<T> reply,
+      BiConsumer<PartitionCoordinator, Reply<T>> operation) {
+    loop.callCoordinator(
+        validator.checkGroup(Operation.READ, consumerGroupId), consumerGroupId, reply, operation);
   }
 }

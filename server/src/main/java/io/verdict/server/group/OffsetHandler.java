@@ -1,37 +1,33 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
-
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.protocol.ApiKeys;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.HashSet;
+import io.verdict.protocol.security.Operation;
+import io.verdict.server.group.RequestValidator.Topic;
 import io.verdict.server.kafka.KafkaRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import org.apache.kafka.common.protocol.MessageUtil;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
-import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
-import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
-import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
-import io.verdict.protocol.security.Operation;
-import java.util.Set;
-import io.verdict.server.group.RequestValidator.Topic;
-import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetCommitResponse;
+import org.apache.kafka.common.requests.OffsetDeleteResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /** Serves one request that commits, fetches or deletes offsets outside a transaction. */
 final class OffsetHandler {
@@ -48,9 +44,11 @@ final class OffsetHandler {
   }
 
   void commitOffsets(OffsetCommitRequestData data) {
-    RequestValidator.checkElementCount(data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+    RequestValidator.checkElementCount(
+        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     Errors refusal = validator.checkGroup(Operation.READ, data.groupId());
-    OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(OffsetCommitResponse.useTopicIds(request.getVersion()));
+    OffsetCommitResponse.Builder response =
+        OffsetCommitResponse.newBuilder(OffsetCommitResponse.useTopicIds(request.getVersion()));
     if (refusal == Errors.NONE) {
       data.topics().forEach(topic -> removeInvalidPartitions(topic, response));
       data.topics().removeIf(topic -> topic.partitions().isEmpty());
@@ -67,30 +65,39 @@ final class OffsetHandler {
         refusal,
         data.groupId(),
         reply,
-        (coordinator, result) -> coordinator.executeWrite(groups -> groups.commitOffset(client, data), result));
+        (coordinator, result) ->
+            coordinator.executeWrite(groups -> groups.commitOffset(client, data), result));
   }
 
-  private void removeInvalidPartitions(OffsetCommitRequestTopic requested, OffsetCommitResponse.Builder response) {
+  private void removeInvalidPartitions(
+      OffsetCommitRequestTopic requested, OffsetCommitResponse.Builder response) {
     Topic topic = validator.resolveTopic(Operation.READ, requested.name(), requested.topicId());
     requested.setName(topic.name()).setTopicId(topic.id());
-    requested.partitions().removeIf(
-        partition -> {
-          Errors error = topic.checkPartition(partition.partitionIndex());
-          if (error != Errors.NONE) {
-            response.addPartition(topic.id(), topic.name(), partition.partitionIndex(), error);
-          }
-          return error != Errors.NONE;
-        });
+    requested
+        .partitions()
+        .removeIf(
+            partition -> {
+              Errors error = topic.checkPartition(partition.partitionIndex());
+              if (error != Errors.NONE) {
+                response.addPartition(topic.id(), topic.name(), partition.partitionIndex(), error);
+              }
+              return error != Errors.NONE;
+            });
   }
 
   void fetchOffsets(OffsetFetchRequestData data) {
     short version = request.getVersion();
-    List<OffsetFetchRequestGroup> groups = version >= OffsetFetchRequest.BATCH_MIN_VERSION ? data.groups() : List.of(convertToGroup(data));
-    RequestValidator.checkElementCount(groups.stream().mapToLong(OffsetHandler::countPartitions).sum());
+    List<OffsetFetchRequestGroup> groups =
+        version >= OffsetFetchRequest.BATCH_MIN_VERSION
+            ? data.groups()
+            : List.of(convertToGroup(data));
+    RequestValidator.checkElementCount(
+        groups.stream().mapToLong(OffsetHandler::countPartitions).sum());
     ResponseCollector<OffsetFetchResponseGroup> collector =
         new ResponseCollector<>(
             groups.size(),
-            parts -> request.sendResponse(new OffsetFetchResponse.Builder(parts).build(version).data()));
+            parts ->
+                request.sendResponse(new OffsetFetchResponse.Builder(parts).build(version).data()));
     Set<String> requestedGroupIds = new HashSet<>();
     for (OffsetFetchRequestGroup group : groups) {
       Reply<OffsetFetchResponseGroup> reply =
@@ -110,13 +117,20 @@ final class OffsetHandler {
       return group.setTopics(null);
     }
     for (OffsetFetchRequestTopic topic : data.topics()) {
-      group.topics().add(new OffsetFetchRequestTopics().setName(topic.name()).setPartitionIndexes(topic.partitionIndexes()));
+      group
+          .topics()
+          .add(
+              new OffsetFetchRequestTopics()
+                  .setName(topic.name())
+                  .setPartitionIndexes(topic.partitionIndexes()));
     }
     return group;
   }
 
   private static long countPartitions(OffsetFetchRequestGroup group) {
-    return group.topics() == null ? 0 : group.topics().stream().mapToLong(topic -> topic.partitionIndexes().size()).sum();
+    return group.topics() == null
+        ? 0
+        : group.topics().stream().mapToLong(topic -> topic.partitionIndexes().size()).sum();
   }
 
   private void fetchGroupOffsets(
@@ -140,24 +154,30 @@ final class OffsetHandler {
     loop.callCoordinator(
         validator.checkGroup(Operation.DESCRIBE, group.groupId()),
         group.groupId(),
-        new Reply<>(sink, error -> OffsetFetchResponse.groupError(query, error.error(), client.requestVersion())),
+        new Reply<>(
+            sink,
+            error -> OffsetFetchResponse.groupError(query, error.error(), client.requestVersion())),
         (coordinator, result) -> coordinator.fetchOffsets(query, requireStable, result));
   }
 
   /** Returns false if the topic was refused. As in Kafka, an unknown name just has no offsets. */
-  private boolean resolveFetchTopic(OffsetFetchRequestTopics requested, List<OffsetFetchResponseTopics> refusedTopics) {
+  private boolean resolveFetchTopic(
+      OffsetFetchRequestTopics requested, List<OffsetFetchResponseTopics> refusedTopics) {
     Topic topic = validator.resolveTopic(Operation.DESCRIBE, requested.name(), requested.topicId());
     requested.setName(topic.name()).setTopicId(topic.id());
     if (topic.error() == Errors.NONE || topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       return true;
     }
-    OffsetFetchResponseTopics refused = new OffsetFetchResponseTopics().setName(topic.name()).setTopicId(topic.id());
+    OffsetFetchResponseTopics refused =
+        new OffsetFetchResponseTopics().setName(topic.name()).setTopicId(topic.id());
     for (int partitionIndex : requested.partitionIndexes()) {
-      refused.partitions().add(
-          new OffsetFetchResponsePartitions()
-              .setPartitionIndex(partitionIndex)
-              .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
-              .setErrorCode(topic.error().code()));
+      refused
+          .partitions()
+          .add(
+              new OffsetFetchResponsePartitions()
+                  .setPartitionIndex(partitionIndex)
+                  .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
+                  .setErrorCode(topic.error().code()));
     }
     refusedTopics.add(refused);
     return false;
@@ -170,19 +190,22 @@ final class OffsetHandler {
   }
 
   void deleteOffsets(OffsetDeleteRequestData data) {
-    RequestValidator.checkElementCount(data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+    RequestValidator.checkElementCount(
+        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     Errors refusal = validator.checkGroup(Operation.DELETE, data.groupId());
     OffsetDeleteResponse.Builder response = new OffsetDeleteResponse.Builder();
     for (OffsetDeleteRequestTopic requested : data.topics()) {
       Topic topic = validator.resolveTopic(Operation.READ, requested.name(), Uuid.ZERO_UUID);
-      requested.partitions().removeIf(
-          partition -> {
-            Errors error = topic.checkPartition(partition.partitionIndex());
-            if (error != Errors.NONE) {
-              response.addPartition(topic.name(), partition.partitionIndex(), error);
-            }
-            return error != Errors.NONE;
-          });
+      requested
+          .partitions()
+          .removeIf(
+              partition -> {
+                Errors error = topic.checkPartition(partition.partitionIndex());
+                if (error != Errors.NONE) {
+                  response.addPartition(topic.name(), partition.partitionIndex(), error);
+                }
+                return error != Errors.NONE;
+              });
     }
     Reply<OffsetDeleteResponseData> reply =
         new Reply<>(
@@ -192,6 +215,7 @@ final class OffsetHandler {
         refusal,
         data.groupId(),
         reply,
-        (coordinator, result) -> coordinator.executeWrite(groups -> groups.deleteOffsets(client, data), result));
+        (coordinator, result) ->
+            coordinator.executeWrite(groups -> groups.deleteOffsets(client, data), result));
   }
 }

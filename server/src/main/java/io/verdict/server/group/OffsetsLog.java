@@ -1,24 +1,24 @@
 package io.verdict.server.group;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedLog;
 import io.verdict.server.broker.KeyedRecords.KeyedRecord;
-import java.util.List;
-import com.google.common.collect.Lists;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.jspecify.annotations.Nullable;
-import io.verdict.protocol.metadata.OffsetsTopic;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedRecords.UnstableBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes, appends and replays the records of one coordinator, and tracks their commit. */
 final class OffsetsLog {
@@ -43,7 +43,8 @@ final class OffsetsLog {
   /** Receives a record, and its transaction if that is still open. */
   @FunctionalInterface
   interface RecordVisitor {
-    void visitRecord(long offset, @Nullable TransactionId openTransactionId, CoordinatorRecord record);
+    void visitRecord(
+        long offset, @Nullable TransactionId openTransactionId, CoordinatorRecord record);
   }
 
   private record Waiter(long batchCount, Runnable onCommit, Runnable onClose) {}
@@ -65,11 +66,17 @@ final class OffsetsLog {
   /** Visits, in offset order, the latest record of each key and then the unstable ones. */
   void replayRecords(RecordVisitor visitor) {
     for (KeyedRecord record : log.listRecords()) {
-      visitor.visitRecord(record.offset(), null, SERDE.deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value())));
+      visitor.visitRecord(
+          record.offset(),
+          null,
+          SERDE.deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value())));
     }
     for (UnstableBatch batch : log.listUnstableBatches()) {
       for (var record : MemoryRecords.readableRecords(batch.batch()).records()) {
-        visitor.visitRecord(record.offset(), batch.openTransactionId(), SERDE.deserialize(record.key(), record.value()));
+        visitor.visitRecord(
+            record.offset(),
+            batch.openTransactionId(),
+            SERDE.deserialize(record.key(), record.value()));
       }
     }
   }
@@ -79,8 +86,10 @@ final class OffsetsLog {
    *
    * @throws ApiException if the records exceed a size limit
    */
-  List<byte[]> encodeBatches(List<CoordinatorRecord> records, boolean isAtomic, long timestampMillis) {
-    return Lists.partition(records, isAtomic ? Integer.MAX_VALUE : RECORDS_PER_NON_ATOMIC_BATCH).stream()
+  List<byte[]> encodeBatches(
+      List<CoordinatorRecord> records, boolean isAtomic, long timestampMillis) {
+    return Lists.partition(records, isAtomic ? Integer.MAX_VALUE : RECORDS_PER_NON_ATOMIC_BATCH)
+        .stream()
         .map(part -> encodeBatch(part, timestampMillis))
         .toList();
   }
@@ -93,25 +102,31 @@ final class OffsetsLog {
       byte[] value = SERDE.serializeValue(record);
       sizeBytes += RECORD_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
       if (sizeBytes > MAX_ATOMIC_BYTES) {
-        throw Errors.INVALID_COMMIT_OFFSET_SIZE.exception("The change exceeds " + MAX_ATOMIC_BYTES + " bytes");
+        throw Errors.INVALID_COMMIT_OFFSET_SIZE.exception(
+            "The change exceeds " + MAX_ATOMIC_BYTES + " bytes");
       }
       if (value != null && log.getSizeBytes() >= MAX_STATE_BYTES && !log.containsKey(key)) {
         throw Errors.POLICY_VIOLATION.exception(
-            "The groups and offsets in this partition of %s exceed %d bytes; delete unused groups".formatted(OffsetsTopic.NAME, MAX_STATE_BYTES));
+            "The groups and offsets in this partition of %s exceed %d bytes; delete unused groups"
+                .formatted(OffsetsTopic.NAME, MAX_STATE_BYTES));
       }
       encoded.add(new SimpleRecord(Math.max(0, timestampMillis), key, value));
     }
-    return Utils.toArray(MemoryRecords.withRecords(Compression.NONE, encoded.toArray(SimpleRecord[]::new)).buffer());
+    return Utils.toArray(
+        MemoryRecords.withRecords(Compression.NONE, encoded.toArray(SimpleRecord[]::new)).buffer());
   }
 
   void appendBatch(byte[] batch, @Nullable TransactionId transactionId, int timeoutMillis) {
     if (!isClosed) {
       appendedBatchCount++;
-      log.appendBatch(batch, transactionId, timeoutMillis, (error, baseOffset) -> completeAppend(error));
+      log.appendBatch(
+          batch, transactionId, timeoutMillis, (error, baseOffset) -> completeAppend(error));
     }
   }
 
-  /** Runs {@code onCommit} when all batches appended so far are committed, or else {@code onClose}. */
+  /**
+   * Runs {@code onCommit} when all batches appended so far are committed, or else {@code onClose}.
+   */
   void awaitCommit(Runnable onCommit, Runnable onClose) {
     if (isClosed) {
       onClose.run();

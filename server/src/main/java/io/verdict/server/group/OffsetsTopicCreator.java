@@ -1,15 +1,15 @@
 package io.verdict.server.group;
 
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.metadata.OffsetsTopic;
-import java.util.concurrent.TimeUnit;
 
 /** Creates the offsets topic when a consumer group first needs it. */
 final class OffsetsTopicCreator {
@@ -33,7 +33,9 @@ final class OffsetsTopicCreator {
   int findCoordinator(String consumerGroupId) {
     createTopicIfAbsent();
     int groupId = OffsetsTopic.findPartition(cluster.getMetadata(), consumerGroupId);
-    return groupId == OffsetsTopic.NO_PARTITION ? NodeIdentity.NO_NODE : cluster.getLeaderId(groupId);
+    return groupId == OffsetsTopic.NO_PARTITION
+        ? NodeIdentity.NO_NODE
+        : cluster.getLeaderId(groupId);
   }
 
   void createTopicIfAbsent() {

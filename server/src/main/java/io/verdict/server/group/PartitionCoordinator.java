@@ -1,38 +1,38 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.requests.ApiError;
-import org.apache.kafka.common.errors.ApiException;
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import io.verdict.protocol.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
 import io.verdict.protocol.net.EventLoop;
-import java.util.function.Function;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedLog;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.WriteHandler;
+import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.apache.kafka.common.utils.internals.LogContext;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.verdict.server.runtime.LoopContext;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
-import io.verdict.server.broker.Partition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import java.util.Set;
-import org.apache.kafka.timeline.SnapshotRegistry;
-import java.util.concurrent.TimeUnit;
-import io.verdict.protocol.transaction.TransactionId;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.TransactionResult;
-import io.verdict.server.broker.WriteHandler;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.timeline.SnapshotRegistry;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs Kafka's group state machine for one led partition of the offsets topic, on its event loop.
@@ -68,7 +68,11 @@ final class PartitionCoordinator {
   }
 
   PartitionCoordinator(
-      LoopContext context, WriteHandler writeHandler, Partition partition, KeyedLog keyedLog, StateMachineFactory factory) {
+      LoopContext context,
+      WriteHandler writeHandler,
+      Partition partition,
+      KeyedLog keyedLog,
+      StateMachineFactory factory) {
     this.context = context;
     this.partition = partition;
     this.leaderEpoch = partition.getLeaderEpoch();
@@ -100,7 +104,10 @@ final class PartitionCoordinator {
   }
 
   boolean isActive() {
-    return !isClosed && !partition.isDeleted() && partition.isLeader() && partition.getLeaderEpoch() == leaderEpoch;
+    return !isClosed
+        && !partition.isDeleted()
+        && partition.isLeader()
+        && partition.getLeaderEpoch() == leaderEpoch;
   }
 
   PendingTransactions getTransactions() {
@@ -148,12 +155,16 @@ final class PartitionCoordinator {
   /** Runs an operation whose response comes later, such as when a rebalance completes. */
   @SuppressWarnings("FutureReturnValueIgnored") // The action only schedules a task.
   <T> void executeDeferred(
-      BiFunction<GroupCoordinatorShard, CompletableFuture<T>, CoordinatorResult<?, CoordinatorRecord>> operation,
+      BiFunction<
+              GroupCoordinatorShard, CompletableFuture<T>, CoordinatorResult<?, CoordinatorRecord>>
+          operation,
       Reply<T> reply) {
     CompletableFuture<T> response = new CompletableFuture<>();
     EventLoop loop = context.loop();
     EventLoop.Timer timeout =
-        loop.schedule(DEFERRED_TIMEOUT_NANOS, () -> response.completeExceptionally(Errors.REBALANCE_IN_PROGRESS.exception()));
+        loop.schedule(
+            DEFERRED_TIMEOUT_NANOS,
+            () -> response.completeExceptionally(Errors.REBALANCE_IN_PROGRESS.exception()));
     deferredResponses.add(response);
     // The step that completes the future has not yet appended its records.
     response.whenComplete(
@@ -162,7 +173,11 @@ final class PartitionCoordinator {
                 () -> {
                   timeout.cancel();
                   deferredResponses.remove(response);
-                  sendAfterCommit(failure == null ? result : reply.errorFactory().apply(ApiError.fromThrowable(failure)), reply);
+                  sendAfterCommit(
+                      failure == null
+                          ? result
+                          : reply.errorFactory().apply(ApiError.fromThrowable(failure)),
+                      reply);
                 }));
     executeInternalWrite(
         state -> operation.apply(state, response),
@@ -171,7 +186,11 @@ final class PartitionCoordinator {
 
   /** Runs {@code operation}, whose records take effect only if the transaction commits. */
   <T> void executeTransactionalWrite(
-      TransactionId transactionId, int timeoutMillis, String principal, WriteOperation<T> operation, Reply<T> reply) {
+      TransactionId transactionId,
+      int timeoutMillis,
+      String principal,
+      WriteOperation<T> operation,
+      Reply<T> reply) {
     transactions.admitWrite(
         transactionId,
         principal,
@@ -185,19 +204,25 @@ final class PartitionCoordinator {
   }
 
   /** A deposed leader lacks its successor's offsets, so leadership is confirmed first. */
-  void fetchOffsets(OffsetFetchRequestGroup request, boolean requireStable, Reply<OffsetFetchResponseGroup> reply) {
-    partition.getReplica().confirmLeadership(
-        isLeader -> {
-          if (isLeader) {
-            executeRead(state -> readOffsets(request, requireStable), reply);
-          } else {
-            reply.sendError(Errors.NOT_COORDINATOR);
-          }
-        });
+  void fetchOffsets(
+      OffsetFetchRequestGroup request,
+      boolean requireStable,
+      Reply<OffsetFetchResponseGroup> reply) {
+    partition
+        .getReplica()
+        .confirmLeadership(
+            isLeader -> {
+              if (isLeader) {
+                executeRead(state -> readOffsets(request, requireStable), reply);
+              } else {
+                reply.sendError(Errors.NOT_COORDINATOR);
+              }
+            });
   }
 
   /** The state machine reports pending offsets as unstable unless it reads from a snapshot. */
-  private OffsetFetchResponseGroup readOffsets(OffsetFetchRequestGroup request, boolean requireStable) {
+  private OffsetFetchResponseGroup readOffsets(
+      OffsetFetchRequestGroup request, boolean requireStable) {
     if (requireStable) {
       return groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
     }
@@ -213,16 +238,26 @@ final class PartitionCoordinator {
   private void deleteOffsets(List<DeletedTopic> deletedTopics) {
     if (!deletedTopics.isEmpty()) {
       timers.schedule(
-          "delete-offsets-" + deletedTopics.get(0).id(), 0, TimeUnit.MILLISECONDS, /* retry= */ true, () -> groups.onTopicsDeleted(deletedTopics));
+          "delete-offsets-" + deletedTopics.get(0).id(),
+          0,
+          TimeUnit.MILLISECONDS,
+          /* retry= */ true,
+          () -> groups.onTopicsDeleted(deletedTopics));
     }
   }
 
   private void executeInternalWrite(
-      Function<GroupCoordinatorShard, CoordinatorResult<?, CoordinatorRecord>> operation, Consumer<Errors> onFailure) {
+      Function<GroupCoordinatorShard, CoordinatorResult<?, CoordinatorRecord>> operation,
+      Consumer<Errors> onFailure) {
     executeWrite(
         state -> {
           CoordinatorResult<?, CoordinatorRecord> result = operation.apply(state);
-          return new CoordinatorResult<>(result.records(), Errors.NONE, result.appendFuture(), result.replayRecords(), result.isAtomic());
+          return new CoordinatorResult<>(
+              result.records(),
+              Errors.NONE,
+              result.appendFuture(),
+              result.replayRecords(),
+              result.isAtomic());
         },
         new Reply<Errors>(
             error -> {
@@ -235,7 +270,8 @@ final class PartitionCoordinator {
 
   /** Refuses before the state changes, so that overload does not close the coordinator. */
   private boolean admitWrite(Reply<?> reply) {
-    boolean isAdmitted = !log.isBacklogged() && partition.getReplica().getAppendError() == ErrorCode.NONE;
+    boolean isAdmitted =
+        !log.isBacklogged() && partition.getReplica().getAppendError() == ErrorCode.NONE;
     if (!isAdmitted) {
       reply.sendError(Errors.COORDINATOR_NOT_AVAILABLE);
     }
@@ -243,7 +279,10 @@ final class PartitionCoordinator {
   }
 
   private <T> void execute(
-      WriteOperation<T> operation, @Nullable TransactionId transactionId, int timeoutMillis, Reply<T> reply) {
+      WriteOperation<T> operation,
+      @Nullable TransactionId transactionId,
+      int timeoutMillis,
+      Reply<T> reply) {
     if (!isActive()) {
       reply.sendError(Errors.NOT_COORDINATOR);
       return;
@@ -253,7 +292,10 @@ final class PartitionCoordinator {
     List<byte[]> batches;
     try {
       result = operation.generateRecords(groups);
-      records = transactionId == null ? result.records() : transactions.removeDuplicates(transactionId, result.records());
+      records =
+          transactionId == null
+              ? result.records()
+              : transactions.removeDuplicates(transactionId, result.records());
       batches = log.encodeBatches(records, result.isAtomic(), context.loop().getWallClockMillis());
     } catch (RuntimeException e) {
       if (!(e instanceof ApiException)) {
@@ -279,11 +321,13 @@ final class PartitionCoordinator {
   }
 
   private <T> void sendAfterCommit(T response, Reply<T> reply) {
-    log.awaitCommit(() -> reply.sendResult(response), () -> reply.sendError(Errors.NOT_COORDINATOR));
+    log.awaitCommit(
+        () -> reply.sendResult(response), () -> reply.sendError(Errors.NOT_COORDINATOR));
   }
 
   /** A record that cannot be applied closes the coordinator, and is therefore never appended. */
-  private void applyRecords(@Nullable TransactionId transactionId, List<CoordinatorRecord> records) {
+  private void applyRecords(
+      @Nullable TransactionId transactionId, List<CoordinatorRecord> records) {
     long offset = log.getNextOffset();
     try {
       for (CoordinatorRecord record : records) {
@@ -295,8 +339,12 @@ final class PartitionCoordinator {
     }
   }
 
-  private void applyRecord(long offset, @Nullable TransactionId transactionId, CoordinatorRecord record) {
-    long alias = transactionId == null ? RecordBatch.NO_PRODUCER_ID : transactions.addRecord(transactionId, record);
+  private void applyRecord(
+      long offset, @Nullable TransactionId transactionId, CoordinatorRecord record) {
+    long alias =
+        transactionId == null
+            ? RecordBatch.NO_PRODUCER_ID
+            : transactions.addRecord(transactionId, record);
     groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, record);
   }
 
@@ -305,8 +353,11 @@ final class PartitionCoordinator {
       transactions
           .removeTransaction(transactionId)
           .ifPresent(
-              alias -> groups.replayEndTransactionMarker(
-                  alias, RecordBatch.NO_PRODUCER_EPOCH, committed ? TransactionResult.COMMIT : TransactionResult.ABORT));
+              alias ->
+                  groups.replayEndTransactionMarker(
+                      alias,
+                      RecordBatch.NO_PRODUCER_EPOCH,
+                      committed ? TransactionResult.COMMIT : TransactionResult.ABORT));
     }
   }
 }

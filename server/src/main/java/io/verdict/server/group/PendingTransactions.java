@@ -1,28 +1,28 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import io.verdict.protocol.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
+import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.WriteHandler;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.verdict.protocol.transaction.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.verdict.server.runtime.LoopContext;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
-import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
-import io.verdict.server.broker.WriteHandler;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 
 /**
  * The transactions with offsets in one partition and no known outcome. It keeps a delayed or
@@ -53,12 +53,17 @@ final class PendingTransactions {
    *
    * @param alias stands for the transaction in Kafka's state machine, which keys on one number
    */
-  private record PendingTransaction(long alias, Set<WrittenOffset> writtenOffsets, Map<ApiMessage, WrittenOffset> latestOffsets) {}
+  private record PendingTransaction(
+      long alias,
+      Set<WrittenOffset> writtenOffsets,
+      Map<ApiMessage, WrittenOffset> latestOffsets) {}
 
   /** An offset record without its timestamp, which differs between copies of a request. */
   private record WrittenOffset(ApiMessage key, OffsetCommitValue value) {
     static WrittenOffset fromRecord(CoordinatorRecord record) {
-      return new WrittenOffset(record.key(), ((OffsetCommitValue) record.value().message()).duplicate().setCommitTimestamp(0));
+      return new WrittenOffset(
+          record.key(),
+          ((OffsetCommitValue) record.value().message()).duplicate().setCommitTimestamp(0));
     }
   }
 
@@ -69,7 +74,9 @@ final class PendingTransactions {
     this.writeHandler = writeHandler;
   }
 
-  /** Reports NONE if {@code principal} may write offsets for the transaction during the callback. */
+  /**
+   * Reports NONE if {@code principal} may write offsets for the transaction during the callback.
+   */
   void admitWrite(TransactionId id, String principal, Consumer<Errors> callback) {
     if (waiterCount >= MAX_WAITER_COUNT) {
       callback.accept(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -98,7 +105,9 @@ final class PendingTransactions {
   void handleVerification(TransactionVerification response) {
     Verification verification = verifications.get(response.transactionId());
     Errors error = convertError(response.error());
-    if (verification != null && verification.requestId() == response.requestId() && error != Errors.COORDINATOR_NOT_AVAILABLE) {
+    if (verification != null
+        && verification.requestId() == response.requestId()
+        && error != Errors.COORDINATOR_NOT_AVAILABLE) {
       finishVerification(response.transactionId(), error);
     }
   }
@@ -122,7 +131,8 @@ final class PendingTransactions {
         throw Errors.TRANSACTION_ABORTABLE.exception();
       }
     }
-    if (transaction.writtenOffsets().size() + newRecords.size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
+    if (transaction.writtenOffsets().size() + newRecords.size()
+        > Limits.MAX_OFFSETS_PER_TRANSACTION) {
       throw Errors.TRANSACTION_ABORTABLE.exception();
     }
     return newRecords;
@@ -131,7 +141,8 @@ final class PendingTransactions {
   /** Notes an appended record, and returns its transaction's alias. */
   long addRecord(TransactionId id, CoordinatorRecord record) {
     PendingTransaction transaction =
-        transactions.computeIfAbsent(id, unused -> new PendingTransaction(nextAlias++, new HashSet<>(), new HashMap<>()));
+        transactions.computeIfAbsent(
+            id, unused -> new PendingTransaction(nextAlias++, new HashSet<>(), new HashMap<>()));
     WrittenOffset offset = WrittenOffset.fromRecord(record);
     transaction.writtenOffsets().add(offset);
     transaction.latestOffsets().put(record.key(), offset);
@@ -146,12 +157,15 @@ final class PendingTransactions {
 
   void close() {
     isClosed = true;
-    List.copyOf(verifications.keySet()).forEach(id -> finishVerification(id, Errors.NOT_COORDINATOR));
+    List.copyOf(verifications.keySet())
+        .forEach(id -> finishVerification(id, Errors.NOT_COORDINATOR));
   }
 
   private void awaitVerification(TransactionId id, Consumer<Errors> waiter) {
     Verification verification =
-        verifications.computeIfAbsent(id, unused -> new Verification(context.loop().getRandom().nextLong(), new ArrayList<>()));
+        verifications.computeIfAbsent(
+            id,
+            unused -> new Verification(context.loop().getRandom().nextLong(), new ArrayList<>()));
     verification.waiters().add(waiter);
     if (verification.waiters().size() == 1) {
       sendVerification(id, verification.requestId(), 0);
@@ -175,7 +189,9 @@ final class PendingTransactions {
   }
 
   private void finishVerification(TransactionId id, Errors error) {
-    Objects.requireNonNull(verifications.remove(id)).waiters().forEach(waiter -> waiter.accept(error));
+    Objects.requireNonNull(verifications.remove(id))
+        .waiters()
+        .forEach(waiter -> waiter.accept(error));
   }
 
   /** The abort that follows TRANSACTION_ABORTABLE tells a producer whether it was fenced. */

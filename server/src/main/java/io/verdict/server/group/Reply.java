@@ -1,9 +1,9 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.requests.ApiError;
 import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.Errors;
 import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 
 /**
  * The destination of one response, which is sent exactly once.

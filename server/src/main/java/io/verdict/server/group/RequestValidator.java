@@ -1,14 +1,14 @@
 package io.verdict.server.group;
 
 import io.verdict.protocol.metadata.ClusterMetadata;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import io.verdict.server.kafka.KafkaTypes;
-import io.verdict.server.runtime.LoopContext;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
-import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.server.kafka.KafkaTypes;
+import io.verdict.server.runtime.LoopContext;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Checks the names in one client's request against the ACLs and the metadata. */
 record RequestValidator(LoopContext context, String principal) {
@@ -61,7 +61,8 @@ record RequestValidator(LoopContext context, String principal) {
   Topic resolveTopic(Operation operation, String name, Uuid id) {
     ClusterMetadata metadata = context.cluster().getMetadata();
     boolean hasId = !id.equals(Uuid.ZERO_UUID);
-    TopicMetadata topic = hasId ? metadata.getTopic(KafkaTypes.toJavaUuid(id)) : metadata.getTopic(name);
+    TopicMetadata topic =
+        hasId ? metadata.getTopic(KafkaTypes.toJavaUuid(id)) : metadata.getTopic(name);
     if (hasId && topic == null) {
       return new Topic(name, id, 0, Errors.UNKNOWN_TOPIC_ID);
     }
@@ -70,6 +71,10 @@ record RequestValidator(LoopContext context, String principal) {
     }
     return topic == null
         ? new Topic(name, id, 0, Errors.UNKNOWN_TOPIC_OR_PARTITION)
-        : new Topic(topic.name(), KafkaTypes.toKafkaUuid(topic.topicId()), topic.groupIds().length, Errors.NONE);
+        : new Topic(
+            topic.name(),
+            KafkaTypes.toKafkaUuid(topic.topicId()),
+            topic.groupIds().length,
+            Errors.NONE);
   }
 }

@@ -1,11 +1,11 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.requests.ApiError;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.requests.ApiError;
 
 /** Collects the parts of a response in request order. It is confined to the request's loop. */
 final class ResponseCollector<T> {

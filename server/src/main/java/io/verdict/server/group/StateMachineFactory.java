@@ -1,39 +1,39 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.server.authorizer.Authorizer;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
-import io.verdict.protocol.net.Clock;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.cluster.ClusterView;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
-import org.apache.kafka.coordinator.group.GroupConfigManager;
-import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
-import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
-import org.apache.kafka.coordinator.group.GroupMetadataManager;
-import java.util.HashMap;
-import java.util.List;
 import com.google.common.primitives.Longs;
-import io.verdict.server.runtime.LoopContext;
-import java.util.Map;
-import org.apache.kafka.common.metrics.Metrics;
-import com.yammer.metrics.core.MetricsRegistry;
-import java.util.Objects;
-import org.apache.kafka.coordinator.group.OffsetMetadataManager;
-import io.verdict.protocol.metadata.OffsetsTopic;
-import java.util.Optional;
-import org.apache.kafka.common.internals.Plugin;
 import com.google.common.reflect.Reflection;
-import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
-import org.apache.kafka.timeline.SnapshotRegistry;
-import org.apache.kafka.common.utils.Time;
-import java.util.concurrent.TimeUnit;
+import com.yammer.metrics.core.MetricsRegistry;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Clock;
+import io.verdict.server.runtime.LoopContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.internals.Plugin;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.group.GroupConfigManager;
+import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.apache.kafka.coordinator.group.OffsetMetadataManager;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
+import org.apache.kafka.server.authorizer.Authorizer;
+import org.apache.kafka.timeline.SnapshotRegistry;
 
 /** Configures and creates Kafka's group state machines. It is thread-safe. */
 final class StateMachineFactory {
@@ -52,8 +52,12 @@ final class StateMachineFactory {
     Map<String, Object> overrides = new HashMap<>();
     overrides.put(GroupCoordinatorConfig.GROUP_MAX_SIZE_CONFIG, MAX_GROUP_SIZE);
     overrides.put(GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SIZE_CONFIG, MAX_GROUP_SIZE);
-    overrides.put(GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG, HEARTBEAT_INTERVAL_MILLIS);
-    overrides.put(GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, HEARTBEAT_INTERVAL_MILLIS);
+    overrides.put(
+        GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG,
+        HEARTBEAT_INTERVAL_MILLIS);
+    overrides.put(
+        GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG,
+        HEARTBEAT_INTERVAL_MILLIS);
     overrides.put(GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNORS_CONFIG, ASSIGNORS);
     // The interval is compared with timestamps from earlier leaders, whose clocks may be ahead.
     overrides.put(GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG, 0);
@@ -64,17 +68,26 @@ final class StateMachineFactory {
             new GroupCoordinatorConfig(settings),
             new ShareGroupConfig(
                 new AbstractConfig(
-                    Utils.mergeConfigs(List.of(ShareGroupConfig.CONFIG_DEF, GroupCoordinatorConfig.CONFIG_DEF)),
+                    Utils.mergeConfigs(
+                        List.of(ShareGroupConfig.CONFIG_DEF, GroupCoordinatorConfig.CONFIG_DEF)),
                     Map.of(),
                     /* doLog= */ false)));
     createMetrics().close();
     Reflection.initialize(
-        GroupCoordinatorShard.class, GroupMetadataManager.class, OffsetMetadataManager.class, ClassicGroup.class, ConsumerGroup.class, CoordinatorRecordType.class);
+        GroupCoordinatorShard.class,
+        GroupMetadataManager.class,
+        OffsetMetadataManager.class,
+        ClassicGroup.class,
+        ConsumerGroup.class,
+        CoordinatorRecordType.class);
   }
 
-  GroupCoordinatorShard createStateMachine(LoopContext context, SnapshotRegistry snapshots, CoordinatorTimers timers) {
-    Plugin<Authorizer> authorizer = Plugin.wrapInstance(new TopicAuthorizer(context), null, "authorizer");
-    GroupCoordinatorShard.Builder builder = new GroupCoordinatorShard.Builder(new Config(settings, context.cluster()), groupSettings);
+  GroupCoordinatorShard createStateMachine(
+      LoopContext context, SnapshotRegistry snapshots, CoordinatorTimers timers) {
+    Plugin<Authorizer> authorizer =
+        Plugin.wrapInstance(new TopicAuthorizer(context), null, "authorizer");
+    GroupCoordinatorShard.Builder builder =
+        new GroupCoordinatorShard.Builder(new Config(settings, context.cluster()), groupSettings);
     builder.withAuthorizerPlugin(Optional.of(authorizer));
     return builder
         .withSnapshotRegistry(snapshots)
@@ -118,7 +131,10 @@ final class StateMachineFactory {
 
     @Override
     public long offsetsRetentionCheckIntervalMs() {
-      return Longs.constrainToRange(offsetsRetentionMs(), MIN_CHECK_INTERVAL_MILLIS, OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT);
+      return Longs.constrainToRange(
+          offsetsRetentionMs(),
+          MIN_CHECK_INTERVAL_MILLIS,
+          OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT);
     }
   }
 
@@ -129,7 +145,8 @@ final class StateMachineFactory {
 
     LoopTime(Clock clock) {
       this.clock = clock;
-      this.originMillis = clock.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+      this.originMillis =
+          clock.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
     }
 
     @Override

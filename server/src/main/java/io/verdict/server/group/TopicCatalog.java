@@ -1,17 +1,17 @@
 package io.verdict.server.group;
 
+import com.google.common.collect.Sets;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
-import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
-import java.util.HashMap;
 import io.verdict.server.kafka.KafkaTypes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 
 /** An immutable copy of the topics, as Kafka's state machine reads them. */
 record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Topic> topicsById)
@@ -31,7 +31,11 @@ record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Top
    * @param image the earlier catalog
    * @param changedTopicIds includes the created topics
    */
-  record Delta(TopicCatalog image, List<Uuid> createdTopicIds, List<Uuid> changedTopicIds, Set<Uuid> deletedTopicIds)
+  record Delta(
+      TopicCatalog image,
+      List<Uuid> createdTopicIds,
+      List<Uuid> changedTopicIds,
+      Set<Uuid> deletedTopicIds)
       implements CoordinatorMetadataDelta {
     List<DeletedTopic> listDeletedTopics() {
       return deletedTopicIds.stream()
@@ -41,9 +45,12 @@ record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Top
   }
 
   static TopicCatalog copyTopics(ClusterMetadata metadata) {
-    TopicCatalog catalog = new TopicCatalog(metadata.getVersion(), new HashMap<>(), new HashMap<>());
+    TopicCatalog catalog =
+        new TopicCatalog(metadata.getVersion(), new HashMap<>(), new HashMap<>());
     for (var source : metadata.getTopics()) {
-      Topic topic = new Topic(source.name(), KafkaTypes.toKafkaUuid(source.topicId()), source.groupIds().length);
+      Topic topic =
+          new Topic(
+              source.name(), KafkaTypes.toKafkaUuid(source.topicId()), source.groupIds().length);
       catalog.topicsByName.put(topic.name(), topic);
       catalog.topicsById.put(topic.id(), topic);
     }
@@ -54,7 +61,10 @@ record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Top
     return new Delta(
         this,
         List.copyOf(Sets.difference(next.topicIds(), topicIds())),
-        next.topicsById.values().stream().filter(topic -> !topic.equals(topicsById.get(topic.id()))).map(Topic::id).toList(),
+        next.topicsById.values().stream()
+            .filter(topic -> !topic.equals(topicsById.get(topic.id())))
+            .map(Topic::id)
+            .toList(),
         Sets.difference(topicIds(), next.topicIds()).immutableCopy());
   }
 

@@ -1,32 +1,32 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import java.util.ArrayList;
-import io.verdict.protocol.net.Connection;
-import java.util.function.Consumer;
-import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import io.verdict.protocol.ErrorCode;
-import org.apache.kafka.common.protocol.Errors;
+import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.group.RequestValidator.Topic;
 import io.verdict.server.kafka.KafkaProducerId;
 import io.verdict.server.kafka.KafkaRequest;
-import io.verdict.protocol.transaction.Limits;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.verdict.protocol.security.Operation;
-import io.verdict.protocol.security.ResourceType;
-import io.verdict.server.group.RequestValidator.Topic;
-import io.verdict.protocol.transaction.TransactionId;
-import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
-import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
-import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /** Adds offsets to the transactions of Kafka producers and of native producers. */
 final class TransactionalOffsetHandler {
@@ -40,16 +40,21 @@ final class TransactionalOffsetHandler {
   }
 
   void commitOffsets(KafkaRequest request, TxnOffsetCommitRequestData data) {
-    RequestValidator.checkElementCount(data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
+    RequestValidator.checkElementCount(
+        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     ClientContext client = ClientContext.fromRequest(request);
     RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
     if (loop.getContext().authorizer().isReady()
-        && !validator.isAllowed(Operation.WRITE, ResourceType.TRANSACTIONAL_ID, data.transactionalId())) {
-      request.sendResponse(TxnOffsetCommitRequest.getErrorResponse(data, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
+        && !validator.isAllowed(
+            Operation.WRITE, ResourceType.TRANSACTIONAL_ID, data.transactionalId())) {
+      request.sendResponse(
+          TxnOffsetCommitRequest.getErrorResponse(
+              data, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
       return;
     }
     KafkaProducerId producer = KafkaProducerId.decodeId(data.producerId());
-    int shardCount = Objects.requireNonNull(loop.getContext().cluster().getDescription()).shardCount();
+    int shardCount =
+        Objects.requireNonNull(loop.getContext().cluster().getDescription()).shardCount();
     commitOffsets(
         client,
         data,
@@ -59,8 +64,10 @@ final class TransactionalOffsetHandler {
   }
 
   void writeOffsets(Connection connection, WriteOffsets request) {
-    Consumer<TxnOffsetCommitResponseData> sink = response -> connection.send(convertResponse(request.requestId(), response));
-    if (request.offsets().isEmpty() || request.offsets().size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
+    Consumer<TxnOffsetCommitResponseData> sink =
+        response -> connection.send(convertResponse(request.requestId(), response));
+    if (request.offsets().isEmpty()
+        || request.offsets().size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
       connection.send(
           new WriteOffsetsResponse(
               request.requestId(),
@@ -69,8 +76,14 @@ final class TransactionalOffsetHandler {
       return;
     }
     ClientContext client =
-        new ClientContext(connection.getPeer().principal(), "", "", ApiKeys.TXN_OFFSET_COMMIT.id, NATIVE_API_VERSION);
-    commitOffsets(client, convertRequest(request), request.transactionId(), request.timeoutMillis(), sink);
+        new ClientContext(
+            connection.getPeer().principal(),
+            "",
+            "",
+            ApiKeys.TXN_OFFSET_COMMIT.id,
+            NATIVE_API_VERSION);
+    commitOffsets(
+        client, convertRequest(request), request.transactionId(), request.timeoutMillis(), sink);
   }
 
   private void commitOffsets(
@@ -119,16 +132,23 @@ final class TransactionalOffsetHandler {
       RequestValidator validator, TxnOffsetCommitRequestTopic requested) {
     Topic topic = validator.resolveTopic(Operation.READ, requested.name(), requested.topicId());
     requested.setName(topic.name()).setTopicId(topic.id());
-    TxnOffsetCommitResponseTopic refused = new TxnOffsetCommitResponseTopic().setName(topic.name()).setTopicId(topic.id());
-    requested.partitions().removeIf(
-        partition -> {
-          Errors error = topic.checkPartition(partition.partitionIndex());
-          if (error != Errors.NONE) {
-            refused.partitions().add(
-                new TxnOffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex()).setErrorCode(error.code()));
-          }
-          return error != Errors.NONE;
-        });
+    TxnOffsetCommitResponseTopic refused =
+        new TxnOffsetCommitResponseTopic().setName(topic.name()).setTopicId(topic.id());
+    requested
+        .partitions()
+        .removeIf(
+            partition -> {
+              Errors error = topic.checkPartition(partition.partitionIndex());
+              if (error != Errors.NONE) {
+                refused
+                    .partitions()
+                    .add(
+                        new TxnOffsetCommitResponsePartition()
+                            .setPartitionIndex(partition.partitionIndex())
+                            .setErrorCode(error.code()));
+              }
+              return error != Errors.NONE;
+            });
     return refused;
   }
 
@@ -154,18 +174,22 @@ final class TransactionalOffsetHandler {
   }
 
   /** Reports the first error. Refused partitions come first, and their errors are permanent. */
-  private static WriteOffsetsResponse convertResponse(long requestId, TxnOffsetCommitResponseData response) {
+  private static WriteOffsetsResponse convertResponse(
+      long requestId, TxnOffsetCommitResponseData response) {
     for (TxnOffsetCommitResponseTopic topic : response.topics()) {
       for (TxnOffsetCommitResponsePartition partition : topic.partitions()) {
         Errors error = Errors.forCode(partition.errorCode());
         if (error != Errors.NONE) {
           ErrorCode code =
               switch (error) {
-                case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE, COORDINATOR_LOAD_IN_PROGRESS -> ErrorCode.NOT_LEADER;
+                case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE, COORDINATOR_LOAD_IN_PROGRESS ->
+                    ErrorCode.NOT_LEADER;
                 default -> ErrorCode.WRITE_REJECTED;
               };
           return new WriteOffsetsResponse(
-              requestId, code, "%s for %s-%d".formatted(error, topic.name(), partition.partitionIndex()));
+              requestId,
+              code,
+              "%s for %s-%d".formatted(error, topic.name(), partition.partitionIndex()));
         }
       }
     }
