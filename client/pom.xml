@@ -12,6 +12,10 @@
   <artifactId>verdict-client</artifactId>
   <description>The producer and admin client.</description>
 
+  <properties>
+    <internal.module>false</internal.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>

@@ -12,6 +12,10 @@
   <artifactId>verdict-protocol</artifactId>
   <description>Native messages, their codec, and the event loop that carries them.</description>
 
+  <properties>
+    <internal.module>false</internal.module>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

@@ -5,6 +5,7 @@ import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.wal.StorageConfig;
+import java.time.Duration;
 
 /** The sizes, limits and timeouts of a node's components. */
 public record ComponentConfigs(
@@ -20,4 +21,29 @@ public record ComponentConfigs(
           ControllerConfig.DEFAULT,
           CoordinatorConfig.DEFAULT,
           BrokerConfig.DEFAULT);
+
+  private static final Duration MIN_KEY_DURATION = Duration.ofMinutes(1);
+  private static final Duration MAX_KEY_DURATION = Duration.ofDays(3_650);
+
+  /** Returns the defaults, changed by the settings that concern them. */
+  static ComponentConfigs parseSettings(Settings settings) {
+    CoordinatorConfig coordinator = DEFAULT.coordinator();
+    return new ComponentConfigs(
+        DEFAULT.storage(),
+        DEFAULT.raft(),
+        DEFAULT.controller(),
+        new CoordinatorConfig(
+            getKeyDuration(settings, Setting.KEY_RETENTION_MS),
+            getKeyDuration(settings, Setting.KEY_RESOLVE_WINDOW_MS),
+            coordinator.producerIdleTimeout(),
+            coordinator.maxOpenProducers(),
+            coordinator.maxPendingRequests(),
+            coordinator.logRetentionBytes()),
+        DEFAULT.broker());
+  }
+
+  private static Duration getKeyDuration(Settings settings, Setting setting) {
+    return Duration.ofMillis(
+        settings.getLong(setting, MIN_KEY_DURATION.toMillis(), MAX_KEY_DURATION.toMillis()));
+  }
 }

@@ -83,6 +83,6 @@ public record NodeConfig(
       throw new IllegalArgumentException("'" + text + "' is not of the form id@host:port");
     }
     return new Controller(
-        Settings.parseInteger(parts.get(0), 0, MAX_NODE_ID), Address.parse(parts.get(1)));
+        (int) Settings.parseInteger(parts.get(0), 0, MAX_NODE_ID), Address.parse(parts.get(1)));
   }
 }

@@ -47,6 +47,7 @@ public final class ServerProcess {
         new ClientLimits(
             settings.getInteger(Setting.MAX_CONNECTIONS, 1, Integer.MAX_VALUE),
             Runtime.getRuntime().maxMemory() / 4);
+    ComponentConfigs components = ComponentConfigs.parseSettings(settings);
     int loopCount = getLoopCount(settings);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);
@@ -57,10 +58,10 @@ public final class ServerProcess {
             network,
             disk,
             new ThreadWorkerFactory("node", ServerProcess::haltProcess),
-            createStoreFactory(config, disk.getRoot()),
+            createStoreFactory(config, settings, disk.getRoot()),
             new SecureRandom(),
             ServerProcess::getCpuNanos);
-    node = Node.startNode(config, ComponentConfigs.DEFAULT, environment, accessPolicy);
+    node = Node.startNode(config, components, environment, accessPolicy);
     if (authenticator != null) {
       var unused =
           node.getServingLoops()
@@ -101,7 +102,8 @@ public final class ServerProcess {
   }
 
   /** A broker does not load the native library. */
-  private static KeyValueStore.Factory createStoreFactory(NodeConfig config, Path dataDirectory) {
+  private static KeyValueStore.Factory createStoreFactory(
+      NodeConfig config, Settings settings, Path dataDirectory) {
     if (!config.roles().contains(Role.CONTROLLER)) {
       return shard -> {
         throw new IOException("Node " + config.nodeId() + " is not a controller");
@@ -109,7 +111,7 @@ public final class ServerProcess {
     }
     return new RocksDbStoreFactory(
         dataDirectory.resolve(DataDirectory.STATE_DIRECTORY),
-        RocksDbStoreFactory.DEFAULT_MEMORY_BYTES);
+        settings.getLong(Setting.KEY_STORE_MEMORY_MIB, 16, 1 << 20) << 20);
   }
 
   private static long getCpuNanos() {

@@ -37,6 +37,12 @@ public enum Setting {
       "Permits a `listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
   EVENT_LOOP_COUNT("0", "The number of event loops. 0 means half the processors, at most 8."),
+  KEY_RETENTION_MS(
+      "86400000",
+      "How long a committed idempotency key rejects duplicates. Give every controller the same value."),
+  KEY_RESOLVE_WINDOW_MS("21600000", "How long a key handle can wait for its first resolution."),
+  KEY_STORE_MEMORY_MIB(
+      "1024", "A controller's memory, outside the heap, for keys and old outcomes."),
   STATE_SHARD_COUNT("5", "The number of state-log shards. Read only when the cluster is founded.");
 
   private final @Nullable String defaultValue;

@@ -66,16 +66,20 @@ public final class Settings {
   }
 
   public int getInteger(Setting setting, int minimum, int maximum) {
+    return (int) getLong(setting, minimum, maximum);
+  }
+
+  public long getLong(Setting setting, long minimum, long maximum) {
     return parseValue(setting, text -> parseInteger(text, minimum, maximum));
   }
 
-  static int parseInteger(String text, int minimum, int maximum) {
-    if (!text.matches("-?[0-9]{1,10}")
+  static long parseInteger(String text, long minimum, long maximum) {
+    if (!text.matches("-?[0-9]{1,18}")
         || Long.parseLong(text) < minimum
         || Long.parseLong(text) > maximum) {
       throw new IllegalArgumentException(
           "expected an integer from %d to %d".formatted(minimum, maximum));
     }
-    return Integer.parseInt(text);
+    return Long.parseLong(text);
   }
 }
