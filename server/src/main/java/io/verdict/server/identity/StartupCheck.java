@@ -1,5 +1,7 @@
 package io.verdict.server.identity;
 
+import java.util.Collections;
+
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
@@ -29,7 +31,9 @@ import org.slf4j.LoggerFactory;
  * its disk is an old copy.
  *
  * <p>Only the controller with the lowest id founds a cluster, and only after every other controller
- * has answered that it belongs to none. So a wiped majority cannot found a second cluster.
+ * has answered that it belongs to none. So a wiped majority cannot found a second cluster. No node
+ * serves, and no broker joins, until a controller majority has stored the founding. So a founder
+ * that loses its disk earlier can found again without leaving nodes or clients in another cluster.
  */
 public final class StartupCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
@@ -115,19 +119,43 @@ public final class StartupCheck {
     int answerCount = members.size();
     int founderId = controllers.stream().mapToInt(Controller::nodeId).min().orElseThrow();
     if (founding == null && nodeId == founderId && answerCount == controllers.size()) {
-      founding =
-          new Founding(
-              new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
-              shardCount,
-              members);
-      LOG.info("Founding cluster {}", founding.clusterId());
+      UUID clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+      LOG.info("Founding cluster {}", clusterId);
+      storeFounding(new Founding(clusterId, shardCount, members));
     }
     boolean witnessesHeard =
         loop.getActiveNanos() - startNanos >= WITNESS_TIMEOUT_NANOS
             || queries.values().stream().allMatch(query -> query.answeredBy != null || query.down);
-    if (!complete && founding != null && answerCount > controllers.size() / 2 && witnessesHeard) {
-      completeCheck(founding);
+    Founding majorityFounding = findMajorityFounding();
+    if (!complete && majorityFounding != null && witnessesHeard) {
+      completeCheck(majorityFounding);
     }
+  }
+
+  /** Stores a founding on this controller, which then reports it to the other nodes. */
+  private void storeFounding(Founding newFounding) {
+    founding = newFounding;
+    worker.submit(() -> directory.joinCluster(newFounding));
+  }
+
+  /** Returns the founding that most controllers have, unless this node belongs to another. */
+  private @Nullable Founding findMajorityFounding() {
+    List<Founding> foundings = new ArrayList<>();
+    for (Controller controller : controllers) {
+      Query query = queries.get(controller.nodeId());
+      Founding reported = query == null ? founding : query.reportedFounding;
+      if (reported != null && (founding == null || founding.equals(reported))) {
+        foundings.add(reported);
+      }
+    }
+    return foundings.stream()
+        .filter(candidate -> Collections.frequency(foundings, candidate) > controllers.size() / 2)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isController(int id) {
+    return controllers.stream().anyMatch(controller -> controller.nodeId() == id);
   }
 
   /** Returns the controllers that have answered, this node included. */
@@ -159,13 +187,14 @@ public final class StartupCheck {
         });
   }
 
-  /** The query to one witness, repeated until it is answered and the cluster is founded. */
+  /** The query to one witness, repeated until the answer names a founding. */
   private final class Query implements ConnectionHandler {
     private final int witnessId;
     private final Address address;
     private @Nullable Connection connection;
     private long sendNanos;
     private @Nullable NodeIdentity answeredBy;
+    private @Nullable Founding reportedFounding;
     private boolean down;
     private String lastError = "no response";
 
@@ -179,7 +208,7 @@ public final class StartupCheck {
         if (loop.getActiveNanos() - sendNanos > CONNECTION_TIMEOUT_NANOS) {
           close();
         }
-      } else if (answeredBy == null || founding == null) {
+      } else if (answeredBy == null || reportedFounding == null) {
         sendNanos = loop.getActiveNanos();
         connection = loop.connect(address, 0, this);
         connection.send(new StartupQuery());
@@ -204,9 +233,12 @@ public final class StartupCheck {
         return;
       }
       answeredBy = node;
-      boolean isController = controllers.stream().anyMatch(c -> c.nodeId() == witnessId);
-      if (founding == null && isController) {
-        founding = answer.founding();
+      reportedFounding = answer.founding();
+      if (founding == null
+          && reportedFounding != null
+          && isController(nodeId)
+          && isController(witnessId)) {
+        storeFounding(reportedFounding);
       }
       Evidence evidence = answer.evidence();
       if (evidence != null && !directory.containsPosition(evidence)) {

@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The faults in effect. It tells the history when they may have cost a quorum. */
 final class ActiveFaults {
+  static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(2);
+
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(20);
   private static final long NONE = -1;
 
@@ -16,6 +18,9 @@ final class ActiveFaults {
   private final List<Fault> faults = new ArrayList<>();
   private long disruptionStartNanos = NONE;
   private long quorumLossStartNanos = NONE;
+
+  /** A client cannot notice a quorum loss before it has received the messages that preceded it. */
+  private long lastNetworkFaultNanos;
 
   /**
    * One fault.
@@ -66,6 +71,9 @@ final class ActiveFaults {
   /** Extends the recorded intervals to the present; {@link #endIntervals} completes them. */
   void updateHistory() {
     long nowNanos = context.createTimestamp();
+    if (faults.stream().anyMatch(fault -> fault.impairedNodes().equals(cluster.nodes))) {
+      lastNetworkFaultNanos = nowNanos;
+    }
     int toleratedCount = (cluster.controllers.size() - 1) / 2;
     boolean isDisrupted =
         countImpaired(cluster.controllers) > toleratedCount
@@ -78,7 +86,7 @@ final class ActiveFaults {
     if (cluster.controllers.stream().filter(node -> !node.isAlive()).count() <= toleratedCount) {
       endQuorumLoss();
     } else if (quorumLossStartNanos == NONE) {
-      quorumLossStartNanos = nowNanos;
+      quorumLossStartNanos = Math.max(nowNanos, lastNetworkFaultNanos + MAX_MESSAGE_DELAY.toNanos());
     }
   }
 

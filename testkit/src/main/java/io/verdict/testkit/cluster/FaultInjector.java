@@ -144,6 +144,10 @@ final class FaultInjector {
         process.pause();
         faults.addFault(duration, List.of(node), process::resume);
       }
+      case SCHEDULING_JITTER -> {
+        process.setSchedulingJitter(context.drawDuration(5, 1_500));
+        faults.addFault(duration, cluster.nodes, () -> process.setSchedulingJitter(Duration.ZERO));
+      }
       case DEPOSE_LEADERS ->
           node.getLoops()
               .forEach(loop -> loop.context().loop().execute(loop.raft()::deposeLeaders));
@@ -261,7 +265,7 @@ final class FaultInjector {
   }
 
   private void delayLinks(SimulatedNode node, Duration duration) {
-    Duration maxDelay = context.drawDuration(20, 2_000);
+    Duration maxDelay = context.drawDuration(20, (double) ActiveFaults.MAX_MESSAGE_DELAY.toMillis());
     List<String> hosts = listHosts().stream().filter(host -> context.drawEvent(0.7)).toList();
     faults.addLinkFault(
         duration,

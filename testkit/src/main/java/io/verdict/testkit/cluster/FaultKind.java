@@ -10,6 +10,8 @@ enum FaultKind {
   /** A node loses power just after it sends the next message of a random type. */
   CRASH_AFTER_MESSAGE,
   PAUSE,
+  /** Single event loops and workers of a node fall behind the others. */
+  SCHEDULING_JITTER,
   DEPOSE_LEADERS,
   DISK_STALL,
   SYNC_ERROR,

@@ -1,5 +1,7 @@
 package io.verdict.testkit.cluster;
 
+import io.verdict.server.broker.Partition;
+
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.GroupIds;
@@ -178,6 +180,15 @@ final class SimulatedCluster {
                                       ? Integer.toString(voter.nodeId())
                                       : voter.nodeId() + "(old disk)")
                           .toList()));
+        }
+        Partition partition = node.findPartition(groupId);
+        if (partition != null) {
+          text.append(
+              " offsets=%d..%d open=%s"
+                  .formatted(
+                      partition.getLogStartOffset(),
+                      partition.getLogEndOffset(),
+                      partition.listOpenTransactions(1)));
         }
       }
     }

@@ -115,7 +115,11 @@ final class SimulatedReader {
         result -> {
           if (cursor.deadlineNanos == deadlineNanos) {
             cursor.deadlineNanos = 0;
+            long previousOffset = cursor.offset;
             cursor.offset = deliverRecords(topicIndex, partitionIndex, partition, cursor, result);
+            if (cursor.offset > previousOffset) {
+              context.simulator.schedule(0, () -> pollPartition(topicIndex, partitionIndex, groupId));
+            }
           }
         };
     int maxBytes = context.drawElement(List.of(1, 2_000, 20_000, 1 << 20));
@@ -125,13 +129,26 @@ final class SimulatedReader {
         .execute(() -> partition.getReader().readBatches(cursor.offset, maxBytes, onResult));
   }
 
+  /** A corrupt range cannot be repaired once it has expired on the other replicas. */
+  private long findHighestLogStartOffset(int groupId) {
+    long offset = 0;
+    for (SimulatedNode node : cluster.brokers) {
+      Partition partition = node.findPartition(groupId);
+      offset = Math.max(offset, partition == null ? 0 : partition.getLogStartOffset());
+    }
+    return offset;
+  }
+
   /** Returns the next offset to read. */
   private long deliverRecords(
       int topicIndex, int partitionIndex, Partition partition, Cursor cursor, ReadResult result) {
     if (result.status() != ReadResult.Status.OK) {
       context.incrementCounter("read " + result.status());
+      context.writeTrace(
+          "read of group %d at offset %d: %s",
+          partition.getGroupId(), cursor.offset, result.status());
       // Skipping records of a permanent topic makes the history check report their loss.
-      return Math.max(cursor.offset, partition.isLeader() ? partition.getLogStartOffset() : 0);
+      return Math.max(cursor.offset, findHighestLogStartOffset(partition.getGroupId()));
     }
     for (ByteBuffer batch : result.batches()) {
       for (var record : MemoryRecords.readableRecords(batch.duplicate()).records()) {

@@ -21,6 +21,8 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private static final long START_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
   private static final long MAX_INITIAL_MONOTONIC_NANOS = Duration.ofDays(30).toNanos();
 
+  private static final int JITTER_ODDS = 20;
+
   private final Simulator simulator;
   private final String host;
   private final List<SimulatedLoop> loops = new ArrayList<>();
@@ -30,6 +32,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private @Nullable Consumer<Throwable> fatalErrorHandler;
   private boolean alive = true;
   private boolean paused;
+  private long maxJitterNanos;
 
   // The monotonic clock read anchorMonotonicNanos at the true time anchorTrueNanos.
   private long anchorTrueNanos;
@@ -142,6 +145,11 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     simulator.schedule(duration, this::resume);
   }
 
+  /** Delays some loop iterations and worker tasks, so that the other threads overtake them. */
+  public void setSchedulingJitter(Duration maximum) {
+    maxJitterNanos = maximum.toNanos();
+  }
+
   /** Moves the wall clock by {@code step}, which may be negative. */
   public void stepWallClock(Duration step) {
     wallClockOffsetNanos += step.toNanos();
@@ -184,7 +192,9 @@ public final class SimulatedProcess implements Network, Worker.Factory {
 
   /** Runs {@code task} as this process's code after a delay and any pause, unless it has died. */
   void scheduleTask(long delayNanos, Worker.Task task) {
-    simulator.schedule(delayNanos, () -> runTask(task));
+    boolean isDelayed = maxJitterNanos > 0 && simulator.getRandom().nextInt(JITTER_ODDS) == 0;
+    long jitterNanos = isDelayed ? simulator.drawNanos(0, maxJitterNanos) : 0;
+    simulator.schedule(delayNanos + jitterNanos, () -> runTask(task));
   }
 
   private void runTask(Worker.Task task) {
