@@ -1,7 +1,5 @@
 package io.verdict.server.identity;
 
-import java.util.Collections;
-
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
@@ -16,6 +14,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.runtime.Worker;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

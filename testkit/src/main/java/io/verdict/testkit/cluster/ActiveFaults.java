@@ -36,10 +36,6 @@ final class ActiveFaults {
     context.scheduleRepeating(UPDATE_INTERVAL, this::updateHistory);
   }
 
-  boolean isEmpty() {
-    return faults.isEmpty();
-  }
-
   /** Runs {@code undo} after {@code duration}, or when all faults end. */
   void addFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable undo) {
     startFault(duration, new Fault(impairedNodes, () -> {}, undo));
@@ -86,7 +82,8 @@ final class ActiveFaults {
     if (cluster.controllers.stream().filter(node -> !node.isAlive()).count() <= toleratedCount) {
       endQuorumLoss();
     } else if (quorumLossStartNanos == NONE) {
-      quorumLossStartNanos = Math.max(nowNanos, lastNetworkFaultNanos + MAX_MESSAGE_DELAY.toNanos());
+      quorumLossStartNanos =
+          Math.max(nowNanos, lastNetworkFaultNanos + MAX_MESSAGE_DELAY.toNanos());
     }
   }
 

@@ -42,7 +42,6 @@ final class CheckoutAttempt {
   private final List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
   private @Nullable Handle handle;
   private @Nullable Result producerResult;
-  private boolean isCommitCalled;
 
   /**
    * What the application does.
@@ -85,10 +84,6 @@ final class CheckoutAttempt {
   /** Returns null until the producer has answered. */
   @Nullable Result getProducerResult() {
     return producerResult;
-  }
-
-  boolean isCommitCalled() {
-    return isCommitCalled;
   }
 
   /** Returns whether the producer still owes an answer. */
@@ -165,7 +160,7 @@ final class CheckoutAttempt {
 
   private void callCommit(Supplier<CompletableFuture<Outcome>> commit) {
     long startNanos = context.createTimestamp();
-    isCommitCalled = true;
+
     context.recordEvent(new CommitCall(startNanos, checkout.id, number));
     awaitOutcome(Call.COMMIT, startNanos, commit.get());
   }

@@ -265,7 +265,8 @@ final class FaultInjector {
   }
 
   private void delayLinks(SimulatedNode node, Duration duration) {
-    Duration maxDelay = context.drawDuration(20, (double) ActiveFaults.MAX_MESSAGE_DELAY.toMillis());
+    Duration maxDelay =
+        context.drawDuration(20, (double) ActiveFaults.MAX_MESSAGE_DELAY.toMillis());
     List<String> hosts = listHosts().stream().filter(host -> context.drawEvent(0.7)).toList();
     faults.addLinkFault(
         duration,

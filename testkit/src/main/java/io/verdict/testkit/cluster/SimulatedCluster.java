@@ -1,7 +1,5 @@
 package io.verdict.testkit.cluster;
 
-import io.verdict.server.broker.Partition;
-
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.GroupIds;
@@ -12,6 +10,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Address;
+import io.verdict.server.broker.Partition;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.NodeLoop;
@@ -120,21 +119,17 @@ final class SimulatedCluster {
 
   /** Returns whether every group has a leader, and all its target nodes vote with current disks. */
   boolean isFullyReplicated() {
-    return findReplicationDefect() == null;
-  }
 
-  /** Returns the first reason why the cluster is not fully replicated, or null. */
-  @Nullable String findReplicationDefect() {
     for (SimulatedNode node : brokers) {
       BrokerMetadata broker = getMetadata().getBroker(node.getNodeId());
       if (broker == null || broker.directoryId() != node.getDirectoryId()) {
-        return node + " is not registered";
+        return false;
       }
     }
     for (int groupId : getGroupIds()) {
       SimulatedNode leader = findLeader(groupId);
       if (leader == null) {
-        return "group " + groupId + " has no leader";
+        return false;
       }
       List<ReplicaId> voters = requireNonNull(leader.findReplica(groupId)).getVoters();
       List<ReplicaId> expectedVoters =
@@ -142,10 +137,10 @@ final class SimulatedCluster {
               .map(node -> new ReplicaId(node.getNodeId(), node.getDirectoryId()))
               .toList();
       if (!voters.equals(expectedVoters)) {
-        return "group %d has voters %s, expected %s".formatted(groupId, voters, expectedVoters);
+        return false;
       }
     }
-    return null;
+    return true;
   }
 
   /** Returns the nodes that should have a replica of {@code groupId}, by node id. */

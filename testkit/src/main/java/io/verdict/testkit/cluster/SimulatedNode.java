@@ -38,7 +38,7 @@ final class SimulatedNode {
   private Map<Long, SimulatedKeyValueStores> storesByDirectoryId = new TreeMap<>();
 
   private @Nullable SimulatedProcess process;
-  private @Nullable Node node;
+
   private List<NodeLoop> loops = List.of();
 
   /** The causes of halts that the injected faults justify, as parts of exception texts. */
@@ -93,10 +93,6 @@ final class SimulatedNode {
     return identity == null ? 0 : identity.directoryId();
   }
 
-  long getSyncedWalPosition() {
-    return requireNonNull(node).getStorage().getSyncedWalPosition();
-  }
-
   @Nullable NodeLoop findLoop(int groupId) {
     return isServing() ? loops.get(GroupIds.getLoopIndex(groupId, loops.size())) : null;
   }
@@ -133,6 +129,7 @@ final class SimulatedNode {
                 .computeIfAbsent(
                     getDirectoryId(), directoryId -> new SimulatedKeyValueStores(context.random))
                 .openStore(shard);
+    Node node;
     try {
       node =
           Node.startNode(

@@ -118,7 +118,8 @@ final class SimulatedReader {
             long previousOffset = cursor.offset;
             cursor.offset = deliverRecords(topicIndex, partitionIndex, partition, cursor, result);
             if (cursor.offset > previousOffset) {
-              context.simulator.schedule(0, () -> pollPartition(topicIndex, partitionIndex, groupId));
+              context.simulator.schedule(
+                  0, () -> pollPartition(topicIndex, partitionIndex, groupId));
             }
           }
         };

@@ -22,6 +22,7 @@ public final class SimulationBatch {
   private long seedCount;
   private long committedCount;
   private double simulatedSeconds;
+  private long traceHashSum;
   private volatile boolean hasFailed;
 
   /** A seed that failed. */
@@ -32,6 +33,7 @@ public final class SimulationBatch {
       long seedCount,
       double simulatedHours,
       long committedCount,
+      String traceHash,
       List<Failure> failures,
       Map<String, Long> counters) {}
 
@@ -79,6 +81,7 @@ public final class SimulationBatch {
 
   private synchronized void addResult(SimulationResult result) {
     seedCount++;
+    traceHashSum += Long.parseUnsignedLong(result.traceHash(), 16);
     committedCount += result.committedCount();
     simulatedSeconds += result.simulatedSeconds();
     result.counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
@@ -91,6 +94,12 @@ public final class SimulationBatch {
 
   private synchronized Summary createSummary() {
     failures.sort(Comparator.comparingLong(Failure::seed));
-    return new Summary(seedCount, simulatedSeconds / 3_600, committedCount, failures, counters);
+    return new Summary(
+        seedCount,
+        simulatedSeconds / 3_600,
+        committedCount,
+        Long.toHexString(traceHashSum),
+        failures,
+        counters);
   }
 }

@@ -45,7 +45,7 @@ class RaftRaceTest {
   }
 
   @Test
-  void restartedLeaderDoesNotReuseItsTermAfterLosingASentEntry() {
+  void race3RestartedLeaderDoesNotReuseItsTermAfterLosingASentEntry() {
     cluster.foundGroup(PARTITION, A, B, C);
     Replica leader = cluster.appointLeader(PARTITION, A, 1);
     cluster.runForMillis(100);
@@ -78,7 +78,7 @@ class RaftRaceTest {
   }
 
   @Test
-  void staleAppointeeMustFenceAMajorityOfTheAdoptedMembership() {
+  void race4StaleAppointeeMustFenceAMajorityOfTheAdoptedMembership() {
     replaceCByDWithoutB();
     connectOnly(B, C);
 

@@ -92,7 +92,7 @@ final class StorageCorruptionTest {
   }
 
   @Test
-  void ignoresValidOldFramesAfterTheTailOfRecycledFile() throws IOException {
+  void race10IgnoresValidOldFramesAfterTheTailOfRecycledFile() throws IOException {
     node.restart(StorageConfig.TINY);
     node.commitEntries(3000);
     List<Long> generations = WalFile.listGenerations(node.disk);

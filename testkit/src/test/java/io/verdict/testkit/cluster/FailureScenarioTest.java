@@ -1,0 +1,183 @@
+package io.verdict.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Aborted;
+import io.verdict.client.Committed;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.testkit.history.Event;
+import io.verdict.testkit.history.Event.Api;
+import io.verdict.testkit.history.Event.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The failures that the product exists for, on whole clusters. All times are simulated. */
+class FailureScenarioTest {
+  @Test
+  void diskStallsAndJitterCauseNoElection() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    long electionCount = scenario.getElectionCount();
+
+    runStorm(scenario);
+
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void electionStormCausesNoUnknownOutcome() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    scenario.context.scheduleRepeating(Duration.ofSeconds(3), scenario::deposeLeaders);
+
+    runStorm(scenario);
+
+    assertThat(scenario.getElectionCount()).isGreaterThan(60);
+    scenario.checkPromises();
+  }
+
+  /** Commits for a minute with 300 ms stalls on every disk and 50 ms of jitter on every link. */
+  private static void runStorm(Scenario scenario) {
+    SimulatedProducer producer = scenario.openProducer();
+    scenario.network.setDelay(Duration.ZERO, Duration.ofMillis(50));
+    List<CheckoutAttempt> attempts = new ArrayList<>();
+    for (int step = 0; step < 1_200; step++) {
+      for (SimulatedNode node : scenario.cluster.nodes) {
+        if (scenario.context.drawEvent(0.01)) {
+          node.disk.stallFor(Duration.ofMillis(300));
+        }
+      }
+      attempts.add(scenario.startCheckout(producer, Api.COMMIT_RECORDS, Event.Intent.COMMIT));
+      scenario.runFor(Duration.ofMillis(50));
+    }
+    scenario.runFor(Duration.ofSeconds(3));
+    assertThat(attempts)
+        .extracting(CheckoutAttempt::getProducerResult)
+        .containsOnly(Result.COMMITTED);
+  }
+
+  @Test
+  void answers120000PendingCommitsAfterAThreeSecondHandover() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(120).toList();
+    producers.forEach(scenario::commitTransaction);
+    CheckoutAttempt.Script script =
+        new CheckoutAttempt.Script(
+            Api.COMMIT_RECORDS,
+            Event.Intent.COMMIT,
+            List.of(new CheckoutAttempt.Target(Topics.PERMANENT.get(0), 0)),
+            0,
+            Duration.ZERO);
+    scenario.cluster.controllers.forEach(node -> node.getProcess().pauseFor(Duration.ofSeconds(3)));
+    scenario.deposeLeaders();
+    List<CheckoutAttempt> attempts = new ArrayList<>();
+    for (SimulatedProducer producer : producers) {
+      for (int count = 0; count < 1_000; count++) {
+        attempts.add(scenario.startCheckout(producer, script));
+      }
+      scenario.runFor(Duration.ofMillis(10));
+    }
+    scenario.runFor(Duration.ofMillis(1_790));
+    assertThat(attempts).hasSize(120_000).allMatch(CheckoutAttempt::isPending);
+
+    scenario.waitUntil(
+        Duration.ofSeconds(1), () -> attempts.stream().noneMatch(CheckoutAttempt::isPending));
+
+    assertThat(attempts.stream().map(CheckoutAttempt::getProducerResult).distinct())
+        .containsExactly(Result.COMMITTED);
+    scenario.checkPromises();
+  }
+
+  /** What a producer does after flushing, and how long readers may then be held back. */
+  enum Hang {
+    KILLED(1_000),
+    PAUSED(3_000),
+    ALIVE(Scenario.TRANSACTION_TIMEOUT_MILLIS + 1_000);
+
+    final Duration releaseTimeout;
+
+    Hang(int releaseTimeoutMillis) {
+      releaseTimeout = Duration.ofMillis(releaseTimeoutMillis);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Hang.class)
+  void releasesReadersOfATransactionHangingOn28Partitions(Hang hang) {
+    Scenario scenario = Scenario.startCluster(3, 4, 14);
+    SimulatedProducer hangingProducer = scenario.openProducer();
+    SimulatedProducer otherProducer = scenario.openProducer();
+    scenario.startCheckout(hangingProducer, Api.TRANSACTION, Event.Intent.ABANDON);
+    scenario.waitUntil(Duration.ofSeconds(1), () -> countBlockedPartitions(scenario) == 28);
+    scenario.commitTransaction(otherProducer);
+    assertThat(countBlockedPartitions(scenario)).isEqualTo(28);
+
+    switch (hang) {
+      case KILLED -> hangingProducer.process.kill();
+      case PAUSED -> hangingProducer.pauseProcess(Duration.ofSeconds(20));
+      case ALIVE -> {}
+    }
+
+    scenario.waitUntil(hang.releaseTimeout, () -> countBlockedPartitions(scenario) == 0);
+    scenario.checkPromises();
+  }
+
+  private static long countBlockedPartitions(Scenario scenario) {
+    return scenario.cluster.getGroupIds().stream()
+        .filter(GroupIds::isPartition)
+        .map(groupId -> scenario.cluster.findLeader(groupId).findPartition(groupId))
+        .filter(partition -> partition.getLastStableOffset() < partition.getLogEndOffset())
+        .count();
+  }
+
+  @Test
+  void refusesWithoutAControllerMajorityAndResolvesWhenItReturns() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    SimulatedProducer producer = scenario.openProducer();
+    scenario.commitTransaction(producer);
+
+    scenario.cluster.controllers.subList(0, 3).forEach(SimulatedNode::losePower);
+    CheckoutAttempt inFlight =
+        scenario.startCheckout(producer, Api.TRANSACTION, Event.Intent.COMMIT);
+    scenario.runFor(Duration.ofMillis(2_500));
+    CheckoutAttempt refused =
+        scenario.startCheckout(producer, Api.TRANSACTION, Event.Intent.COMMIT);
+    scenario.runFor(Duration.ofMillis(1));
+    assertThat(refused.getProducerResult()).isEqualTo(Result.REFUSED);
+    scenario.runFor(Duration.ofMillis(7_499));
+    assertThat(inFlight.getProducerResult()).isEqualTo(Result.UNKNOWN);
+
+    Resolver resolver = scenario.simulation.workload.resolvers.get(0);
+    CheckoutWorkload.resolveAttempt(resolver, inFlight);
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(resolver.isIdle()).isFalse();
+    scenario.cluster.controllers.get(0).startProcess();
+    scenario.waitUntil(Duration.ofSeconds(4), resolver::isIdle);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void resolvesWithThreeOfFiveControllersAndNoBroker() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    SimulatedProducer producer = scenario.openProducer();
+    CheckoutAttempt committed = scenario.commitTransaction(producer);
+    CheckoutAttempt open = scenario.startCheckout(producer, Api.TRANSACTION, Event.Intent.ABANDON);
+    scenario.runFor(Duration.ofMillis(100));
+
+    producer.killProcess();
+    scenario.cluster.nodes.forEach(SimulatedNode::losePower);
+    scenario.cluster.controllers.subList(2, 5).forEach(SimulatedNode::startProcess);
+    var committedOutcome = scenario.resolveHandle(committed);
+    var openOutcome = scenario.resolveHandle(open);
+
+    scenario.waitUntil(
+        Duration.ofSeconds(4), () -> committedOutcome.isDone() && openOutcome.isDone());
+    assertThat(committedOutcome.join()).isInstanceOf(Committed.class);
+    assertThat(openOutcome.join()).isInstanceOf(Aborted.class);
+    scenario.checkPromises();
+  }
+}

@@ -1,0 +1,204 @@
+package io.verdict.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Committed;
+import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.wal.StorageConfig;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Founding, and empty and old disks, on whole nodes. */
+class NodeIdentityTest {
+  @Test
+  void resumesFoundingAfterAPowerLossAtEachDiskOperation() {
+    for (int operationCount = 0; operationCount < 45; operationCount++) {
+      Scenario scenario = new Scenario(ClusterPlan.createDefault(3, 3, 1));
+      SimulatedNode founder = scenario.cluster.controllers.get(0);
+      founder.disk.crashAfterOperations(operationCount);
+      scenario.waitUntil(Duration.ofSeconds(20), () -> !founder.isAlive());
+
+      founder.startProcess();
+
+      scenario.waitUntilReplicated();
+    }
+  }
+
+  @Test
+  void doesNotFoundWithoutEveryController() {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(3, 3, 1));
+    scenario.cluster.controllers.get(2).killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.cluster.nodes).noneMatch(SimulatedNode::isServing);
+
+    scenario.cluster.startNodes();
+
+    scenario.waitUntilReplicated();
+  }
+
+  @Test
+  void founderThatLosesItsDiskLeavesNoNodeInAnotherCluster() {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(3, 3, 1));
+    SimulatedNode founder = scenario.cluster.controllers.get(0);
+    scenario.runFor(Duration.ofMillis(50));
+    // The other controllers have answered the founder, but do not learn of its founding.
+    scenario.network.partitionHosts(List.of("node0"), List.of("node1", "node2"));
+    scenario.runFor(Duration.ofSeconds(3));
+
+    founder.eraseDisk();
+    founder.startProcess();
+    scenario.network.healLinks();
+
+    scenario.waitUntilReplicated();
+    scenario.checkPromises();
+  }
+
+  @Test
+  void wipedMajorityDoesNotFoundASecondCluster() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    List<SimulatedNode> wipedNodes = scenario.cluster.controllers.subList(0, 2);
+    scenario.network.isolateHost("node2");
+
+    wipedNodes.forEach(SimulatedNode::eraseDisk);
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(wipedNodes).noneMatch(SimulatedNode::isServing);
+  }
+
+  @Test
+  void race10OldCopyIsDetectedHoweverOftenItRestarts() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    SimulatedNode node = scenario.cluster.controllers.get(1);
+    long directoryId = node.getDirectoryId();
+    SimulatedNode.Backup backup = node.createBackup();
+    restartNode(scenario, node);
+    scenario.commitTransaction(scenario.openProducer());
+    scenario.runFor(Duration.ofSeconds(1));
+
+    scenario.network.isolateHost(node.getHost());
+    node.restoreBackup(backup);
+    for (int count = 0; count < 5; count++) {
+      restartNode(scenario, node);
+      assertThat(node.isServing()).isFalse();
+    }
+    scenario.network.healLinks();
+    scenario.waitUntil(Duration.ofSeconds(5), node::isServing);
+
+    assertThat(node.getDirectoryId()).isNotEqualTo(directoryId);
+    assertThat(node.disk.listFiles()).anyMatch(path -> path.matches("suspect-\\w+/wal/.+"));
+    scenario.checkPromises();
+  }
+
+  private static void restartNode(Scenario scenario, SimulatedNode node) {
+    node.killProcess();
+    node.startProcess();
+    scenario.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void race10AllNodesRestartAtOnceWithRecycledWalFiles() {
+    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
+    Scenario scenario =
+        new Scenario(
+            new ClusterPlan(
+                3,
+                3,
+                3,
+                1,
+                1,
+                new ComponentConfigs(
+                    StorageConfig.TINY,
+                    defaults.raft(),
+                    defaults.controller(),
+                    defaults.coordinator(),
+                    defaults.broker())));
+    scenario.waitUntilReplicated();
+    List<Long> directoryIds = listDirectoryIds(scenario);
+
+    for (int round = 0; round < 3; round++) {
+      SimulatedProducer producer = scenario.openProducer();
+      for (int count = 0; count < 200; count++) {
+        scenario.commitTransaction(producer);
+      }
+      scenario.cluster.nodes.forEach(SimulatedNode::losePower);
+      scenario.cluster.startNodes();
+      scenario.waitUntil(Duration.ofSeconds(5), scenario.cluster::isFullyReplicated);
+    }
+
+    assertThat(scenario.cluster.nodes.get(0).disk.listFiles())
+        .as("the first WAL file was recycled")
+        .noneMatch(path -> path.matches("wal/0*[01]\\.wal"));
+    assertThat(listDirectoryIds(scenario)).isEqualTo(directoryIds);
+    scenario.checkPromises();
+  }
+
+  private static List<Long> listDirectoryIds(Scenario scenario) {
+    return scenario.cluster.nodes.stream().map(SimulatedNode::getDirectoryId).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void race11ControllerWithoutItsDataFormsNoMajorityWithALaggingOne(boolean isWiped) {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    SimulatedNode nodeA = scenario.cluster.controllers.get(0);
+    SimulatedNode nodeB = scenario.cluster.controllers.get(1);
+    SimulatedNode nodeC = scenario.cluster.controllers.get(2);
+    SimulatedProducer producer = scenario.openProducer();
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.network.isolateHost(nodeB.getHost());
+    SimulatedNode.Backup backup = nodeC.createBackup();
+    scenario.runFor(Duration.ofSeconds(3));
+    CheckoutAttempt committed = scenario.commitTransaction(producer);
+    // Only the brokers are left as witnesses of C.
+    scenario.runFor(Duration.ofSeconds(1));
+
+    nodeA.killProcess();
+    if (isWiped) {
+      nodeC.eraseDisk();
+    } else {
+      nodeC.restoreBackup(backup);
+    }
+    nodeC.startProcess();
+    scenario.network.healLinks();
+    var outcome = scenario.resolveHandle(committed);
+    scenario.runFor(Duration.ofSeconds(15));
+    assertThat(nodeC.isServing()).isTrue();
+    assertThat(outcome).isNotDone();
+
+    nodeA.startProcess();
+    scenario.waitUntil(Duration.ofSeconds(5), outcome::isDone);
+    assertThat(outcome.join()).isInstanceOf(Committed.class);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void haltsAnOldCopyWhenItsOnlyWitnessAnswersLate() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    SimulatedNode node = scenario.cluster.controllers.get(2);
+    long directoryId = node.getDirectoryId();
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.network.partitionHosts(List.of("node2"), List.of("node1", "node3", "node4", "node5"));
+    SimulatedNode.Backup backup = node.createBackup();
+    scenario.runFor(Duration.ofSeconds(10));
+    node.restoreBackup(backup);
+    // Drops the position reports that the partition has held back.
+    scenario.cluster.nodes.forEach(other -> scenario.network.resetConnections(other.getHost()));
+    scenario.network.healLinks();
+    scenario.network.isolateHost("node0");
+    node.startProcess();
+    scenario.waitUntil(Duration.ofSeconds(5), node::isServing);
+    assertThat(node.getDirectoryId()).isEqualTo(directoryId);
+
+    node.expectHalt("old copy");
+    scenario.network.healLinks();
+    scenario.waitUntil(Duration.ofSeconds(10), () -> !node.isAlive());
+
+    node.startProcess();
+    scenario.waitUntil(Duration.ofSeconds(5), node::isServing);
+    assertThat(node.getDirectoryId()).isNotEqualTo(directoryId);
+  }
+}
