@@ -1,0 +1,196 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.cli.TestCluster.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** librdkafka, Kafka's tools and the Java client 3.9, which .ci/install-kafka-clients installs. */
+@EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
+class ExternalClientsIT {
+  static final String DIRECTORY_VARIABLE = "VERDICT_KAFKA_CLIENTS";
+
+  private static final String OUTCOMES = "aacacccaaacaa";
+  private static final String CURRENT_KAFKA = "4.4.0";
+  private static final String OLD_KAFKA = "3.9.1";
+
+  private static TestCluster cluster;
+  private static StockClients clients;
+  private static String servers;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.startCluster(1, 3);
+    clients = new StockClients(cluster);
+    servers = cluster.processes().getBootstrapServers();
+    clients.createHistory("history", OUTCOMES);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "read_committed, 0, 1048576",
+    "read_committed, 7, 1",
+    "read_uncommitted, 0, 1",
+    "read_uncommitted, 3, 200",
+    "read_uncommitted, 11, 1048576"
+  })
+  void readsOnlyCommittedRecordsToTheEnd(String isolationLevel, int offset, int fetchBytes)
+      throws Exception {
+    List<String> expected = StockClients.getCommittedValues(OUTCOMES, offset);
+    String kcat =
+        "-C -e -q -t history -o %d -X isolation.level=%s -X fetch.message.max.bytes=%d -X check.crcs=true";
+    String console =
+        "--topic history --partition 0 --offset %d --isolation-level %s --consumer-property max.partition.fetch.bytes=%d --timeout-ms 5000";
+
+    assertThat(getLines(runKcat("", kcat.formatted(offset, isolationLevel, fetchBytes))))
+        .isEqualTo(expected);
+    assertThat(
+            getLines(runPython("consume", "history", isolationLevel, "" + offset, "" + fetchBytes)))
+        .isEqualTo(expected);
+    assertThat(
+            getLines(
+                runTool(
+                    OLD_KAFKA,
+                    "consumer.ConsoleConsumer",
+                    "",
+                    console.formatted(offset, isolationLevel, fetchBytes))))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void acceptsEachCodecFromLibrdkafka(String codec) throws Exception {
+    TopicPartition partition = clients.createTopic(codec, 1).get(0);
+    String value = "compressible".repeat(100);
+    getLines(runKcat(value, "-P -t %s -z %s".formatted(codec, codec)));
+    getLines(runPython("produce", codec, codec, value));
+
+    assertThat(StockClients.getValues(clients.readPartition(partition, 2)))
+        .containsExactly(value, value);
+  }
+
+  @Test
+  void refusesTransactionalProducersOfProtocolV1() throws Exception {
+    assertThat(runPython("init", "v1").output()).contains("fatal=True", "transaction protocol V1");
+    assertThat(runKcat("value", "-P -t history -X transactional.id=v1").error())
+        .contains("transaction protocol V1");
+    CommandResult java =
+        runCommand(
+            "",
+            createToolCommand(
+                OLD_KAFKA,
+                "ProducerPerformance",
+                "--topic history --num-records 1 --record-size 1 --throughput -1 --transactional-id v1"
+                    + " --transaction-duration-ms 1000 --producer-props bootstrap.servers="
+                    + servers));
+    assertThat(java.error()).contains("UnsupportedVersionException");
+  }
+
+  @Test
+  void runsKafkaTools() throws Exception {
+    runTool("TopicCommand", "--create --topic tools --partitions 1 --config retention.ms=600000");
+    getLines(runTool(CURRENT_KAFKA, "ConsoleProducer", "first\nsecond\n", "--topic tools"));
+    assertThat(
+            runTool(
+                "consumer.ConsoleConsumer",
+                "--topic tools --partition 0 --offset earliest --max-messages 2"))
+        .containsExactly("first", "second");
+    assertThat(runTool("GetOffsetShell", "--topic tools")).containsExactly("tools:0:2");
+    runTool("TopicCommand", "--alter --topic tools --partitions 3");
+    runTool("ConfigCommand", "--alter --topic tools --add-config segment.ms=7000");
+    assertThat(runTool("ConfigCommand", "--describe --topic tools"))
+        .anyMatch(line -> line.contains("segment.ms=7000"));
+    assertThat(runTool("TopicCommand", "--describe --topic tools").get(0))
+        .contains("PartitionCount: 3", "retention.ms=600000");
+    assertThat(runTool("TransactionsCommand", "list"))
+        .anyMatch(line -> line.matches("history\\s.*CompleteAbort\\s*"));
+    assertThat(runTool("TransactionsCommand", "describe --transactional-id history").get(1))
+        .contains("CompleteAbort");
+    assertThat(runTool("TransactionsCommand", "find-hanging --topic history")).hasSize(1);
+    runTool("TopicCommand", "--delete --topic tools");
+    assertThat(runTool("TopicCommand", "--list")).contains("history").doesNotContain("tools");
+  }
+
+  private static CommandResult runKcat(String input, String arguments) throws Exception {
+    return runCommand(input, List.of(("kcat -b " + servers + " " + arguments).split(" ")));
+  }
+
+  private static CommandResult runPython(String command, String... arguments) throws Exception {
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getenv(DIRECTORY_VARIABLE), "python/bin/python").toString(),
+                Path.of(ExternalClientsIT.class.getResource("/confluent_client.py").toURI())
+                    .toString(),
+                command,
+                servers));
+    words.addAll(List.of(arguments));
+    return runCommand("", words);
+  }
+
+  private static List<String> runTool(String className, String arguments) throws Exception {
+    return getLines(runTool(CURRENT_KAFKA, className, "", arguments));
+  }
+
+  private static CommandResult runTool(
+      String version, String className, String input, String arguments) throws Exception {
+    return runCommand(
+        input,
+        createToolCommand(version, className, "--bootstrap-server " + servers + " " + arguments));
+  }
+
+  private static List<String> createToolCommand(
+      String version, String className, String arguments) {
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getenv(DIRECTORY_VARIABLE) + "/kafka-" + version + "/*",
+                "org.apache.kafka.tools." + className));
+    words.addAll(List.of(arguments.split(" ")));
+    return words;
+  }
+
+  private static CommandResult runCommand(String input, List<String> command) throws Exception {
+    Path inputFile = Files.writeString(cluster.directory().resolve("client.in"), input);
+    Path outputFile = cluster.directory().resolve("client.out");
+    Path errorFile = cluster.directory().resolve("client.err");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(inputFile.toFile())
+            .redirectOutput(outputFile.toFile())
+            .redirectError(errorFile.toFile())
+            .start();
+    boolean hasExited = process.waitFor(StockClients.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    process.destroyForcibly();
+    assertThat(hasExited).as("%s exits: %s", command, Files.readString(errorFile)).isTrue();
+    return new CommandResult(
+        process.exitValue(), Files.readString(outputFile), Files.readString(errorFile));
+  }
+
+  /** Checks that a command succeeded, and returns its output. */
+  private static List<String> getLines(CommandResult result) {
+    assertThat(result.exitCode()).as("exit code of %s", result).isZero();
+    return result.output().lines().toList();
+  }
+}

@@ -1,0 +1,165 @@
+package io.verdict.cli;
+
+import static io.verdict.cli.StockClients.TIMEOUT;
+import static io.verdict.cli.StockClients.beginTransaction;
+import static io.verdict.cli.StockClients.getValues;
+import static io.verdict.cli.StockClients.pollToOffsets;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Throwables;
+import io.verdict.server.node.NodeConfig.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The stock Java producer and consumer while nodes fail. */
+class KafkaFailoverIT {
+  private TestCluster cluster;
+  private StockClients clients;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = TestCluster.startCluster(3, 3);
+    clients = new StockClients(cluster);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void deliversEachCommittedTransactionOnceThroughKillsAndARestart() throws IOException {
+    List<TopicPartition> partitions = clients.createTopic("orders", 3);
+    List<String> committedValues = new ArrayList<>();
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (KafkaProducer<String, String> producer = clients.openTransactionalProducer("checkout");
+        KafkaConsumer<String, String> consumer = clients.openConsumer(Map.of())) {
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      for (int index = 0; index < 120; index++) {
+        producer.beginTransaction();
+        for (TopicPartition partition : partitions) {
+          var unused =
+              producer.send(
+                  new ProducerRecord<>("orders", partition.partition(), null, "" + index));
+        }
+        if (index == 40 || index == 80) {
+          cluster
+              .processes()
+              .getNodes(index == 40 ? Role.BROKER : Role.CONTROLLER)
+              .get(0)
+              .killProcess();
+        }
+        if (endTransaction(producer, index % 7 != 0)) {
+          committedValues.add("" + index);
+        }
+        consumer.poll(Duration.ZERO).forEach(records::add);
+      }
+      assertThat(committedValues).contains("1", "118");
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                records.addAll(pollToOffsets(consumer, consumer.endOffsets(partitions)));
+                return records.size() >= partitions.size() * committedValues.size();
+              });
+      checkRecords(records, partitions, committedValues);
+
+      cluster.processes().killCluster();
+      cluster.processes().startCluster();
+      consumer.seekToBeginning(partitions);
+      checkRecords(
+          pollToOffsets(consumer, consumer.endOffsets(partitions)), partitions, committedValues);
+    }
+  }
+
+  @Test
+  void writesEachIdempotentRecordOnceThroughALeaderKill() {
+    TopicPartition partition = clients.createTopic("events", 1).get(0);
+    List<String> values = IntStream.range(0, 5_000).mapToObj(String::valueOf).toList();
+    try (KafkaProducer<String, String> producer = clients.openProducer(Map.of("batch.size", 200))) {
+      int leaderId = producer.partitionsFor("events").get(0).leader().id();
+      List<Future<RecordMetadata>> results =
+          values.stream()
+              .map(value -> producer.send(new ProducerRecord<>("events", value)))
+              .toList();
+      assertThat(results.get(100)).succeedsWithin(TIMEOUT);
+      cluster.processes().getNode(leaderId).killProcess();
+      assertThat(results).allSatisfy(result -> assertThat(result).succeedsWithin(TIMEOUT));
+    }
+    assertThat(getValues(clients.readPartition(partition, values.size()))).isEqualTo(values);
+  }
+
+  @Test
+  void refusesATransactionWithoutAQuorumAndRecovers() throws Exception {
+    TopicPartition partition = clients.createTopic("orders", 1).get(0);
+    try (KafkaProducer<String, String> producer = clients.openTransactionalProducer("checkout")) {
+      beginTransaction(producer, "orders", "aborted");
+      cluster.processes().getNodes(Role.CONTROLLER).forEach(LocalNode::killProcess);
+
+      // The client's own delivery timeout is longer than this test's.
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(
+                          () -> producer.send(new ProducerRecord<>("orders", "aborted")).get())
+                      .hasCauseInstanceOf(TransactionAbortableException.class)
+                      .hasMessageContaining("no quorum"));
+      cluster.processes().startCluster();
+      producer.abortTransaction();
+      beginTransaction(producer, "orders", "committed");
+      long offset = producer.send(new ProducerRecord<>("orders", "last")).get().offset();
+      producer.commitTransaction();
+      assertThat(getValues(clients.readPartition(partition, offset + 1)))
+          .containsExactly("committed", "last");
+    }
+  }
+
+  /** Returns whether the transaction committed. */
+  private static boolean endTransaction(KafkaProducer<String, String> producer, boolean commit) {
+    producer.flush();
+    try {
+      if (commit) {
+        producer.commitTransaction();
+        return true;
+      }
+    } catch (KafkaException e) {
+      assertThat(Throwables.getCausalChain(e))
+          .hasAtLeastOneElementOfType(TransactionAbortableException.class);
+    }
+    producer.abortTransaction();
+    return false;
+  }
+
+  private static void checkRecords(
+      List<ConsumerRecord<String, String>> records,
+      List<TopicPartition> partitions,
+      List<String> expected) {
+    for (TopicPartition partition : partitions) {
+      assertThat(records)
+          .filteredOn(record -> record.partition() == partition.partition())
+          .extracting(ConsumerRecord::value)
+          .isEqualTo(expected);
+    }
+  }
+}
