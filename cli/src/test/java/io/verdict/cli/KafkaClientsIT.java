@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -29,7 +30,6 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
@@ -235,7 +235,8 @@ class KafkaClientsIT {
 
   @Test
   void administersTopicsThroughAControllerAddress() throws Exception {
-    String controller = cluster.processes().getNodes(Role.CONTROLLER).get(0).config().listener().toString();
+    String controller =
+        cluster.processes().getNodes(Role.CONTROLLER).get(0).config().listener().toString();
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, "managed");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", controller))) {
       NewTopic topic =
