@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.server.fault.ProcessFaults;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.verdict.server.node.NodeConfig;
@@ -74,6 +75,7 @@ record LocalNode(Path directory, NodeConfig config) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getOptionsArgument());
+    command.add("-D" + ProcessFaults.PID_FILE_PROPERTY + "=" + directory.resolve("pid"));
     Splitter.on(' ')
         .omitEmptyStrings()
         .split(System.getenv().getOrDefault("VERDICT_SERVER_JAVA_OPTS", ""))

@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       BrokerCommand.class,
       TransactionCommand.class,
       ConsumeCommand.class,
+      FaultCommand.class,
       BenchCommand.class,
       CheckCommand.class,
       SimulateCommand.class,

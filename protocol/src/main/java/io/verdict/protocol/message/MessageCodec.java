@@ -18,7 +18,9 @@ public final class MessageCodec {
               3,
               CoordinatorMessage.class,
               4,
-              BrokerMessage.class));
+              BrokerMessage.class,
+              15,
+              FaultMessage.class));
 
   private MessageCodec() {}
 }

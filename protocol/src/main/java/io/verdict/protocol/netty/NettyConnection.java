@@ -287,6 +287,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       loop.countReceivedMessage();
       handler.onMessage(this, message);
     } else if (value instanceof Handshake.Acceptance acceptance) {
+      loop.network.interceptChannel(requireNonNull(channel), acceptance.endpoint().node(), loop);
       receiveAcceptance(acceptance);
     } else if (value instanceof Handshake.ScramChallenge challenge) {
       requireNonNull(initiator).receiveChallenge(requireNonNull(channel), challenge.token());

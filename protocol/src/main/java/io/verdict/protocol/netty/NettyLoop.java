@@ -81,7 +81,7 @@ public final class NettyLoop implements EventLoop {
 
   @Override
   public long getWallClockMillis() {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() + network.getWallClockOffsetMillis();
   }
 
   @Override

@@ -53,6 +53,9 @@ public final class NettyNetwork implements Network {
   private volatile @Nullable NodeIdentity identity;
   private volatile KafkaChannelHandler kafkaHandler = (channel, loopIndex, loop) -> channel.close();
 
+  private volatile ChannelInterceptor interceptor = (channel, remoteNode, loop) -> {};
+  private volatile long wallClockOffsetMillis;
+
   public NettyNetwork(String name, int loopCount, Consumer<Throwable> fatalErrorHandler) {
     this(name, loopCount, DEFAULT_MAX_PACING_INTERVAL, fatalErrorHandler);
   }
@@ -131,6 +134,16 @@ public final class NettyNetwork implements Network {
     this.kafkaHandler = kafkaHandler;
   }
 
+  /** Sets the hook of fault injection, which applies to later connections. */
+  public void setChannelInterceptor(ChannelInterceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  /** Injects a fault: shifts the wall clock of every loop. */
+  public void setWallClockOffsetMillis(long offsetMillis) {
+    wallClockOffsetMillis = offsetMillis;
+  }
+
   @Override
   public Closeable listen(Address address, IntFunction<ConnectionHandler> handlerForLoop)
       throws IOException {
@@ -204,7 +217,16 @@ public final class NettyNetwork implements Network {
     return new Handshake.Endpoint(identity, loop.loopIndex, loops.size());
   }
 
+  long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
+  }
+
+  void interceptChannel(Channel channel, @Nullable NodeIdentity remoteNode, NettyLoop loop) {
+    interceptor.interceptChannel(channel, remoteNode, loop);
+  }
+
   void acceptKafkaChannel(Channel channel, NettyLoop loop) {
+    interceptChannel(channel, null, loop);
     kafkaHandler.acceptChannel(channel, loop.loopIndex, loop);
   }
 

@@ -8,6 +8,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.codec.MalformedDataException;
+import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
@@ -212,6 +213,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     }
     channel.writeAndFlush(new Handshake.Acceptance(wireVersion, endpoint).encodeFrame());
     if (channel.isActive()) {
+      if (hello.groupId() != FaultMessage.CONTROL_GROUP_ID) {
+        targetLoop.network.interceptChannel(channel, peer.node(), targetLoop);
+      }
       NettyConnection.accept(targetLoop, channel, peer, handlerForLoop.apply(targetLoop.loopIndex));
       channel.config().setAutoRead(true);
     }

@@ -7,10 +7,12 @@ import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.coordinator.RocksDbStoreFactory;
+import io.verdict.server.fault.FaultInjector;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.kafka.NettyKafkaTransport;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.FileDisk;
+import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.ThreadWorkerFactory;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
@@ -53,10 +55,14 @@ public final class ServerProcess {
     NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);
     network.setAuthenticator(authenticator);
     network.setClientLimits(clientLimits);
+    FaultInjector faults =
+        settings.getBoolean(Setting.FAULT_INJECTION_ENABLE)
+            ? new FaultInjector(network, disk)
+            : null;
     NodeEnvironment environment =
         new NodeEnvironment(
             network,
-            disk,
+            faults == null ? disk : faults.getDisk(),
             new ThreadWorkerFactory("node", ServerProcess::haltProcess),
             createStoreFactory(config, settings, disk.getRoot()),
             new SecureRandom(),
@@ -73,6 +79,16 @@ public final class ServerProcess {
                               .toList()));
     }
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
+    if (faults != null) {
+      var unused = node.getServingLoops().thenAccept(loops -> serveFaultRequests(faults, loops));
+    }
+  }
+
+  private static void serveFaultRequests(FaultInjector faults, List<NodeLoop> loops) {
+    for (NodeLoop nodeLoop : loops) {
+      LoopContext context = nodeLoop.context();
+      context.loop().execute(() -> faults.startLoop(context, nodeLoop.raft()));
+    }
   }
 
   /** Moves this node's leaderships to other nodes, so that its exit delays no client. */

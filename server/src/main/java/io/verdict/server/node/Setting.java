@@ -43,6 +43,8 @@ public enum Setting {
   KEY_RESOLVE_WINDOW_MS("21600000", "How long a key handle can wait for its first resolution."),
   KEY_STORE_MEMORY_MIB(
       "1024", "A controller's memory, outside the heap, for keys and old outcomes."),
+  FAULT_INJECTION_ENABLE(
+      "false", "Lets clients inject faults, including the loss of all data. For tests only."),
   STATE_SHARD_COUNT("5", "The number of state-log shards. Read only when the cluster is founded.");
 
   private final @Nullable String defaultValue;

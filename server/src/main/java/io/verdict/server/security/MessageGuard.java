@@ -1,5 +1,11 @@
 package io.verdict.server.security;
 
+import static io.verdict.protocol.security.Operation.INJECT_FAULTS;
+import io.verdict.protocol.message.FaultMessage.FaultStatus;
+import io.verdict.protocol.message.FaultMessage.GetFaults;
+import io.verdict.protocol.message.FaultMessage.ClearFaults;
+import io.verdict.protocol.message.FaultMessage.InjectFault;
+import io.verdict.protocol.message.FaultMessage;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
@@ -123,6 +129,12 @@ public final class MessageGuard {
   }
 
   private void addAdministrationRules() {
+    for (Class<? extends FaultMessage> type : List.of(InjectFault.class, ClearFaults.class, GetFaults.class)) {
+      addRule(
+          type,
+          (principal, request) -> authorizeOnCluster(principal, INJECT_FAULTS),
+          (request, error) -> new FaultStatus(0, 0, List.of(), error.name()));
+    }
     addRule(
         ListOpenTransactions.class,
         (principal, list) -> authorizeOnCluster(principal, DESCRIBE),

@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a workload against a cluster, and checks and measures the history that it records. */
 public final class Benchmark {
@@ -40,6 +41,9 @@ public final class Benchmark {
   private final BenchmarkOptions options;
   private final List<FileHistory.Stream> streams = new ArrayList<>();
   private final Map<String, Long> answerCounts = new TreeMap<>();
+
+  /** Null if the workload has no faults. */
+  private @Nullable FaultRunner faultRunner;
 
   private Benchmark(Workload workload, BenchmarkOptions options) throws IOException {
     this.workload = workload;
@@ -60,6 +64,9 @@ public final class Benchmark {
       FaultSchedule faults,
       Consumer<Progress> progressHandler)
       throws IOException, InterruptedException, ExecutionException {
+    Workload.require(
+        workload.faults().isEmpty() || faults.equals(FaultSchedule.NONE),
+        "it has faults, but this run has its own fault schedule");
     Benchmark benchmark = new Benchmark(workload, options);
     return benchmark.createReport(benchmark.recordHistory(faults, progressHandler));
   }
@@ -90,6 +97,9 @@ public final class Benchmark {
         ProcessGroup processes = new ProcessGroup()) {
       createTopics(cluster);
       long runId = new SecureRandom().nextLong();
+      if (!workload.faults().isEmpty()) {
+        faultRunner = new FaultRunner(workload, options.bootstrapServers(), runId);
+      }
       var consumers = ConsumerPlanner.planConsumers(workload, options.bootstrapServers(), runId);
       joinProcesses(cluster, local, processes);
       processes.prepareProcesses(workload, runId, consumers);
@@ -98,11 +108,15 @@ public final class Benchmark {
       long originNanos = System.nanoTime() + START_DELAY.toNanos();
       processes.sendToAll(link -> link.startLoad(originNanos));
       var monitor = new LoadMonitor(workload, processes, cluster, progressHandler, originNanos);
-      followLoad(monitor, faults, originNanos);
+      followLoad(monitor, faultRunner == null ? faults : faultRunner, originNanos);
       monitor.awaitOutcomes();
       monitor.awaitDeliveries();
       collectHistory(processes, originNanos);
       return monitor;
+    } finally {
+      if (faultRunner != null) {
+        faultRunner.close();
+      }
     }
   }
 
@@ -176,13 +190,18 @@ public final class Benchmark {
   private BenchmarkReport createReport(LoadMonitor monitor) throws IOException {
     Path directory = options.outputDirectory();
     LatencyStatistics statistics = new LatencyStatistics(workload);
+    FaultStatistics faultStatistics =
+        new FaultStatistics(faultRunner == null ? List.of() : faultRunner.getOccurrences());
     CheckResult check =
         HistoryChecker.checkHistory(
-            FileHistory.writeManifest(directory, streams), directory, statistics);
+            FileHistory.writeManifest(directory, streams),
+            directory,
+            statistics.andThen(faultStatistics));
+    FaultReport faults = faultRunner == null ? null : faultRunner.createReport(faultStatistics);
     statistics.writeFiles(directory);
     double commitRate = statistics.getCommitRate();
     return new BenchmarkReport(
-        check.isPassed(),
+        check.isPassed() && (faults == null || faults.errors().isEmpty()),
         workload.duration().toSeconds(),
         statistics.getArrivalRate(),
         commitRate,
@@ -192,6 +211,7 @@ public final class Benchmark {
         summarizeCpu(monitor.serverCpu, commitRate),
         summarizeCpu(monitor.loadCpu, commitRate),
         answerCounts,
+        faults,
         check,
         directory.toString(),
         statistics.getTimeSeries());

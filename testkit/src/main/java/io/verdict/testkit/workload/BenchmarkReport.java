@@ -3,6 +3,7 @@ package io.verdict.testkit.workload;
 import io.verdict.testkit.history.CheckResult;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a run. Its figures cover the measured time, and count only if the check passed.
@@ -12,6 +13,7 @@ import java.util.Map;
  *     reader. A failed checkout is infinite, and intended aborts are left out
  * @param commitLatency the duration of commit calls that were not refused
  * @param answerCounts answers other than a commit call's {@code COMMITTED}, over the whole run
+ * @param faults null if the workload has none
  * @param timeSeries one entry per second of load, including the warm-up
  */
 public record BenchmarkReport(
@@ -25,6 +27,7 @@ public record BenchmarkReport(
     Cpu serverCpu,
     Cpu loadCpu,
     Map<String, Long> answerCounts,
+    @Nullable FaultReport faults,
     CheckResult check,
     String outputDirectory,
     List<Second> timeSeries) {
@@ -99,6 +102,9 @@ public record BenchmarkReport(
       text.append("Other answers, including the warm-up:\n");
       answerCounts.forEach(
           (answer, count) -> text.append("  %,12d  %s\n".formatted(count, answer)));
+    }
+    if (faults != null) {
+      text.append(faults.formatText());
     }
     return text.append(check.formatText()).toString();
   }

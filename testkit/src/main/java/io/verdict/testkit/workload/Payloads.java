@@ -71,16 +71,41 @@ final class Payloads {
               case UNIFORM -> createProductKey(random.nextInt(topic.keyCount()));
               case ZIPF -> createProductKey(keySamplers.get(topicIndex).drawIndex(random));
             };
-        ByteBuffer value = ByteBuffer.allocate(topic.valueBytes().drawValue(random));
-        value.position(RUN_ID_POSITION);
-        value.putLong(runId).putLong(checkoutId).putInt(attempt).putInt(records.size());
-        value.put(
-            randomBytes, random.nextInt(randomBytes.length - MAX_VALUE_BYTES), value.remaining());
-        value.putInt(0, computeChecksum(topicIndex, key, value.array()));
-        records.add(new ProducerRecord<>(topic.name(), key, value.array()));
+        byte[] value = createValue(checkoutId, attempt, records.size(), topicIndex, key, random);
+        records.add(new ProducerRecord<>(topic.name(), key, value));
       }
     }
     return records;
+  }
+
+  /** Returns a first attempt with one record for each of the first partitions of all topics. */
+  List<ProducerRecord<byte[], byte[]>> createPartitionRecords(long checkoutId, int partitionCount) {
+    SplittableRandom random = new SplittableRandom(checkoutId);
+    byte[] key = createOrderId(checkoutId).getBytes(US_ASCII);
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (int index = 0; index < partitionCount; index++) {
+      int topicIndex = index % workload.topics().size();
+      Topic topic = workload.topics().get(topicIndex);
+      int partition = index / workload.topics().size() % topic.partitionCount();
+      byte[] value = createValue(checkoutId, 0, index, topicIndex, key, random);
+      records.add(new ProducerRecord<>(topic.name(), partition, key, value));
+    }
+    return records;
+  }
+
+  private byte[] createValue(
+      long checkoutId,
+      int attempt,
+      int recordIndex,
+      int topicIndex,
+      byte[] key,
+      SplittableRandom random) {
+    Topic topic = workload.topics().get(topicIndex);
+    ByteBuffer value = ByteBuffer.allocate(topic.valueBytes().drawValue(random));
+    value.position(RUN_ID_POSITION);
+    value.putLong(runId).putLong(checkoutId).putInt(attempt).putInt(recordIndex);
+    value.put(randomBytes, random.nextInt(randomBytes.length - MAX_VALUE_BYTES), value.remaining());
+    return value.putInt(0, computeChecksum(topicIndex, key, value.array())).array();
   }
 
   /**

@@ -20,7 +20,11 @@ final class Settings {
 
   private final Map<String, String> remainingEntries;
 
-  Settings(Map<String, String> entries) {
+  /** What an error message calls a key. */
+  private final String keyLabel;
+
+  Settings(Map<String, String> entries, String keyLabel) {
+    this.keyLabel = keyLabel;
     remainingEntries = new LinkedHashMap<>(entries);
   }
 
@@ -32,7 +36,7 @@ final class Settings {
       return parser.apply(value);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "Invalid value '%s' for workload key '%s': %s".formatted(value, key, e.getMessage()), e);
+          "Invalid value '%s' for %s '%s': %s".formatted(value, keyLabel, key, e.getMessage()), e);
     }
   }
 
@@ -86,7 +90,7 @@ final class Settings {
 
   void rejectUnknownKeys() {
     if (!remainingEntries.isEmpty()) {
-      throw new IllegalArgumentException("Unknown workload keys: " + remainingEntries.keySet());
+      throw new IllegalArgumentException("Unknown " + keyLabel + "s: " + remainingEntries.keySet());
     }
   }
 

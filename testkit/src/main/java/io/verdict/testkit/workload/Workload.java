@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
  *
  * @param entries the text that it was parsed from, for other processes
  * @param duration the measured time, which follows the warm-up
+ * @param faults the scheduled faults, by name
  */
 public record Workload(
     Map<String, String> entries,
@@ -29,10 +30,13 @@ public record Workload(
     Map<String, String> clientProperties,
     Producers producers,
     Checkouts checkouts,
-    Consumers consumers) {
+    Consumers consumers,
+    Map<String, FaultSpec> faults) {
 
   /** Starts the keys that configure every client, such as its credentials. */
   public static final String CLIENT_PROPERTY_PREFIX = "client.property.";
+
+  private static final int MAX_EXTENDS_DEPTH = 16;
 
   /** What each checkout writes to one topic. */
   public record Topic(
@@ -106,10 +110,21 @@ public record Workload(
 
   /** Reads a workload file; {@code overrides} replace its entries. */
   public static Workload readFile(Path file, Map<String, String> overrides) throws IOException {
-    Map<String, String> entries = new TreeMap<>(PropertiesFile.readEntries(file));
+    Map<String, String> entries = readEntries(file, MAX_EXTENDS_DEPTH);
     overrides.forEach(
         (key, value) -> entries.put(key.strip().toLowerCase(Locale.ROOT), value.strip()));
     return parse(entries);
+  }
+
+  /** Returns a file's entries, over those of the file that its {@code extends} key names. */
+  private static Map<String, String> readEntries(Path file, int maxDepth) throws IOException {
+    require(maxDepth > 0, "extends forms a cycle at " + file);
+    Map<String, String> entries = new TreeMap<>(PropertiesFile.readEntries(file));
+    String baseName = entries.remove("extends");
+    if (baseName != null) {
+      readEntries(file.resolveSibling(baseName), maxDepth - 1).forEach(entries::putIfAbsent);
+    }
+    return entries;
   }
 
   /**
@@ -118,7 +133,7 @@ public record Workload(
    * @throws IllegalArgumentException if a key is unknown or a value is invalid
    */
   public static Workload parse(Map<String, String> entries) {
-    Settings settings = new Settings(entries);
+    Settings settings = new Settings(entries, "workload key");
     Map<String, String> topicProperties = settings.takeProperties("topic.property.");
     // Retention deletes whole segments, so they must be rolled for a long run not to fill the disk.
     topicProperties.putIfAbsent("retention.ms", "90000");
@@ -137,7 +152,8 @@ public record Workload(
             settings.takeProperties(CLIENT_PROPERTY_PREFIX),
             takeProducers(settings),
             takeCheckouts(settings),
-            takeConsumers(settings));
+            takeConsumers(settings),
+            takeFaults(settings));
     settings.rejectUnknownKeys();
     workload.checkCombinations();
     return workload;
@@ -245,6 +261,22 @@ public record Workload(
         settings.takeDuration("retry.timeout", "30s"),
         settings.takeDuration("retry.backoff", "10ms"),
         settings.takeDuration("retry.backoff.max", "250ms"));
+  }
+
+  /** An empty value switches off a fault of the extended file. */
+  private static Map<String, FaultSpec> takeFaults(Settings settings) {
+    Map<String, FaultSpec> faults = new TreeMap<>();
+    for (Map.Entry<String, String> entry : settings.takeProperties("fault.").entrySet()) {
+      if (!entry.getValue().isEmpty()) {
+        FaultSpec spec =
+            settings.takeValue("fault." + entry.getKey(), entry.getValue(), FaultSpec::parse);
+        require(
+            !spec.stopsNodes() || !spec.duration().isZero(),
+            "fault." + entry.getKey() + " needs the option 'for'");
+        faults.put(entry.getKey(), spec);
+      }
+    }
+    return faults;
   }
 
   private static Consumers takeConsumers(Settings settings) {

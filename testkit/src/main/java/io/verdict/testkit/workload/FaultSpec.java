@@ -1,0 +1,231 @@
+package io.verdict.testkit.workload;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.verdict.protocol.fault.Fault;
+import io.verdict.testkit.fault.FaultClient;
+import io.verdict.testkit.fault.FaultTarget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fault as it is written in a workload file or on the command line: {@code ACTION
+ * OPTION=VALUE...}. docs/fault-injection.md describes it.
+ *
+ * @param actions the alternatives, of which each occurrence draws one; likewise {@code targets}
+ * @param start the time of the first occurrence, relative to the end of the warm-up
+ * @param period the time between occurrences, or zero for a single one
+ * @param duration zero if it was not given
+ */
+public record FaultSpec(
+    List<Action> actions,
+    List<FaultTarget> targets,
+    Duration start,
+    Duration period,
+    Duration duration) {
+  private static final Pattern SPACED_SEPARATOR = Pattern.compile("\\s*([=|,])\\s*");
+
+  /** What one occurrence does. */
+  public sealed interface Action {}
+
+  /** Gives each target node the fault that {@code factory} draws for it. */
+  record NodeAction(Function<Random, Fault> factory) implements Action {}
+
+  /** Cuts the targets off from {@code peers}; null means from every other node. */
+  record PartitionAction(
+      @Nullable FaultTarget peers, boolean clients, boolean inbound, boolean outbound)
+      implements Action {}
+
+  /** Leaves a transaction open on {@code partitionCount} partitions. */
+  record ProducerAction(ProducerFailure failure, int partitionCount) implements Action {}
+
+  /** What happens to the producer of a hanging transaction. */
+  enum ProducerFailure {
+    KILL,
+    PAUSE,
+    IDLE,
+    REPLACE
+  }
+
+  /** Parses {@code text}, or throws an {@link IllegalArgumentException} that names the cause. */
+  public static FaultSpec parse(String text) {
+    List<String> words =
+        Splitter.on(CharMatcher.whitespace())
+            .omitEmptyStrings()
+            .splitToList(SPACED_SEPARATOR.matcher(text).replaceAll("$1"));
+    if (words.isEmpty()) {
+      throw new IllegalArgumentException("expected an action");
+    }
+    Map<String, String> entries = new LinkedHashMap<>();
+    for (String word : words.subList(1, words.size())) {
+      List<String> pair = Settings.splitList(word, "=");
+      if (pair.size() != 2
+          || entries.put(pair.get(0).toLowerCase(Locale.ROOT), pair.get(1)) != null) {
+        throw new IllegalArgumentException("expected a new OPTION=VALUE, not '" + word + "'");
+      }
+    }
+    Settings options = new Settings(entries, "fault option");
+    List<Action> actions =
+        Settings.splitList(words.get(0).toLowerCase(Locale.ROOT), "\\|").stream()
+            .map(name -> takeAction(name, options))
+            .toList();
+    boolean needsTarget = !actions.stream().allMatch(ProducerAction.class::isInstance);
+    FaultSpec spec =
+        new FaultSpec(
+            actions,
+            needsTarget ? options.takeValue("target", "", FaultSpec::parseTargets) : List.of(),
+            options.takeValue("at", "0s", FaultSpec::parseSignedDuration),
+            options.takeDuration("every", "0s"),
+            options.takeDuration("for", "0s"));
+    options.rejectUnknownKeys();
+    if (!spec.period.isZero() && spec.period.toMillis() < 100) {
+      throw new IllegalArgumentException("every must be at least 100ms");
+    }
+    return spec;
+  }
+
+  /** Returns whether some action kills or pauses a node. */
+  boolean stopsNodes() {
+    return actions.stream()
+        .anyMatch(
+            action ->
+                action instanceof NodeAction node
+                    && stopsNode(node.factory().apply(new Random(0))));
+  }
+
+  static boolean stopsNode(Fault fault) {
+    return fault instanceof Fault.Kill || fault instanceof Fault.Pause;
+  }
+
+  public Action drawAction(Random random) {
+    return actions.get(random.nextInt(actions.size()));
+  }
+
+  /** Draws the nodes of one occurrence, none of them in {@code downNodeIds}, and their faults. */
+  public Map<Integer, Fault> drawFaults(
+      Action action, FaultClient client, Set<Integer> downNodeIds, Random random)
+      throws IOException {
+    if (action instanceof ProducerAction) {
+      throw new IllegalArgumentException("Producer faults are available only in a workload");
+    }
+    List<Integer> nodeIds =
+        targets.get(random.nextInt(targets.size())).resolveNodeIds(client, downNodeIds, random);
+    Function<Random, Fault> factory;
+    if (action instanceof PartitionAction partition) {
+      List<Integer> peerIds =
+          new ArrayList<>(
+              partition.peers() == null
+                  ? client.getNodeIds()
+                  : partition.peers().resolveNodeIds(client, downNodeIds, random));
+      if (partition.peers() == null) {
+        peerIds.removeAll(nodeIds);
+      }
+      factory =
+          unused ->
+              new Fault.Partition(
+                  peerIds, partition.clients(), partition.inbound(), partition.outbound());
+    } else {
+      factory = ((NodeAction) action).factory();
+    }
+    Map<Integer, Fault> faults = new LinkedHashMap<>();
+    nodeIds.forEach(nodeId -> faults.put(nodeId, factory.apply(random)));
+    return faults;
+  }
+
+  private static Action takeAction(String name, Settings options) {
+    return switch (name) {
+      case "fsync-stall" ->
+          createAction(
+              new Fault.FsyncStall(
+                  options.takeDuration("stall", "0s").toMillis(),
+                  options.takeDuration("interval", "0s").toMillis()));
+      case "disk-full" -> createAction(new Fault.DiskFull());
+      case "delay" ->
+          createAction(
+              new Fault.Delay(
+                  options.takeDuration("min", "0s").toMillis(),
+                  options.takeDuration("max", "").toMillis()));
+      case "partition" -> takePartition(options);
+      case "drop-responses" ->
+          createAction(new Fault.DropResponses(options.takeNumber("percent", 100, 100) / 100));
+      case "clock-skew" -> takeClockSkew(options);
+      case "depose" -> createAction(new Fault.Depose());
+      case "handover" -> createAction(new Fault.Handover());
+      case "pause" -> createAction(new Fault.Pause());
+      case "kill" ->
+          createAction(new Fault.Kill(options.takeValue("disk", "keep", FaultSpec::parseChange)));
+      case "producer-kill", "producer-pause", "producer-idle", "producer-replace" ->
+          new ProducerAction(
+              ProducerFailure.valueOf(name.replace("producer-", "").toUpperCase(Locale.ROOT)),
+              options.takeInt("partitions", 1, 1, 1000));
+      default ->
+          throw new IllegalArgumentException(
+              "action '"
+                  + name
+                  + "' is not fsync-stall, disk-full, delay, partition, drop-responses, clock-skew,"
+                  + " depose, handover, pause, kill or producer-{kill,pause,idle,replace}");
+    };
+  }
+
+  private static Action createAction(Fault fault) {
+    return new NodeAction(unused -> fault);
+  }
+
+  private static Action takePartition(Settings options) {
+    String direction = options.takeChoice("direction", "both", List.of("both", "in", "out"));
+    boolean inbound = !direction.equals("out");
+    boolean outbound = !direction.equals("in");
+    return options.takeValue(
+        "from",
+        "others",
+        text ->
+            switch (text.toLowerCase(Locale.ROOT)) {
+              case "others" -> new PartitionAction(null, true, inbound, outbound);
+              case "clients" ->
+                  new PartitionAction(new FaultTarget(List.of()), true, inbound, outbound);
+              default -> new PartitionAction(FaultTarget.parse(text), false, inbound, outbound);
+            });
+  }
+
+  private static Action takeClockSkew(Settings options) {
+    long minMillis = options.takeValue("min", "", FaultSpec::parseSignedDuration).toMillis();
+    long maxMillis = options.takeValue("max", "", FaultSpec::parseSignedDuration).toMillis();
+    if (minMillis > maxMillis) {
+      throw new IllegalArgumentException("min exceeds max");
+    }
+    return new NodeAction(random -> new Fault.ClockSkew(random.nextLong(minMillis, maxMillis + 1)));
+  }
+
+  private static Fault.DiskChange parseChange(String text) {
+    List<String> names =
+        Arrays.stream(Fault.DiskChange.values())
+            .map(change -> change.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+            .toList();
+    int index = names.indexOf(text.toLowerCase(Locale.ROOT));
+    if (index < 0) {
+      throw new IllegalArgumentException("expected one of " + names);
+    }
+    return Fault.DiskChange.values()[index];
+  }
+
+  private static List<FaultTarget> parseTargets(String text) {
+    return Settings.splitList(text, "\\|").stream().map(FaultTarget::parse).toList();
+  }
+
+  private static Duration parseSignedDuration(String text) {
+    return text.startsWith("-")
+        ? Settings.parseDuration(text.substring(1)).negated()
+        : Settings.parseDuration(text);
+  }
+}
