@@ -1,8 +1,8 @@
 package io.verdict.cli;
 
-import io.verdict.server.fault.ProcessFaults;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import io.verdict.server.fault.ProcessFaults;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.node.Settings;

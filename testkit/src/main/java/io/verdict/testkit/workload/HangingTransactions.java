@@ -155,8 +155,7 @@ final class HangingTransactions {
         .forEach(record -> producer.sendRecord(transaction, record));
     long commitNanos = runClock.getAsLong();
     history.accept(new Event.CommitCall(commitNanos, checkoutId, 0));
-    Event.Result result =
-        Replies.convertOutcome(producer.commitTransaction(transaction)).result();
+    Event.Result result = Replies.convertOutcome(producer.commitTransaction(transaction)).result();
     history.accept(
         new Answer(runClock.getAsLong(), checkoutId, 0, Call.COMMIT, commitNanos, result));
     if (result == Event.Result.UNKNOWN) {

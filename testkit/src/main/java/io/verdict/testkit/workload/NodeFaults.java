@@ -4,7 +4,6 @@ import static io.verdict.testkit.workload.FaultOccurrence.NOT_MEASURED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.Iterables;
 import io.verdict.protocol.fault.Fault;
 import io.verdict.protocol.message.FaultMessage.GetFaults;
 import io.verdict.protocol.message.FaultMessage.InjectFault;
@@ -56,7 +55,7 @@ final class NodeFaults {
     if (faults.isEmpty()) {
       throw new IOException("The target has no node");
     }
-    Fault fault = Iterables.get(faults.values(), 0);
+    Fault fault = faults.values().iterator().next();
     long faultId = ThreadLocalRandom.current().nextLong();
     long startNanos = runClock.getAsLong();
     long dueEndNanos =
