@@ -1,16 +1,11 @@
 package io.verdict.server.security;
 
-import static io.verdict.protocol.security.Operation.INJECT_FAULTS;
-import io.verdict.protocol.message.FaultMessage.FaultStatus;
-import io.verdict.protocol.message.FaultMessage.GetFaults;
-import io.verdict.protocol.message.FaultMessage.ClearFaults;
-import io.verdict.protocol.message.FaultMessage.InjectFault;
-import io.verdict.protocol.message.FaultMessage;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
 import static io.verdict.protocol.security.Operation.DELETE;
 import static io.verdict.protocol.security.Operation.DESCRIBE;
+import static io.verdict.protocol.security.Operation.INJECT_FAULTS;
 import static io.verdict.protocol.security.Operation.RESOLVE;
 import static io.verdict.protocol.security.Operation.WRITE;
 import static io.verdict.protocol.security.ResourceType.CLUSTER;
@@ -43,6 +38,11 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.FaultMessage;
+import io.verdict.protocol.message.FaultMessage.ClearFaults;
+import io.verdict.protocol.message.FaultMessage.FaultStatus;
+import io.verdict.protocol.message.FaultMessage.GetFaults;
+import io.verdict.protocol.message.FaultMessage.InjectFault;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -129,7 +129,8 @@ public final class MessageGuard {
   }
 
   private void addAdministrationRules() {
-    for (Class<? extends FaultMessage> type : List.of(InjectFault.class, ClearFaults.class, GetFaults.class)) {
+    for (Class<? extends FaultMessage> type :
+        List.of(InjectFault.class, ClearFaults.class, GetFaults.class)) {
       addRule(
           type,
           (principal, request) -> authorizeOnCluster(principal, INJECT_FAULTS),

@@ -1,7 +1,5 @@
 package io.verdict.testkit.fault;
 
-import io.verdict.protocol.security.Credentials;
-import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.fault.Fault;
@@ -14,7 +12,9 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
