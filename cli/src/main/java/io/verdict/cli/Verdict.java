@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ServerCommand.class,
       ClusterCommand.class,
+      LogCommand.class,
       TopicCommand.class,
       BrokerCommand.class,
       TransactionCommand.class,

@@ -21,11 +21,17 @@ public record TopicDescription(
   /**
    * One partition.
    *
+   * @param groupId the id of its replicated log
    * @param leaderId the leader's node id, or -1
    * @param hasQuorum whether a majority of its replicas is alive
    */
   public record Partition(
-      int partition, int leaderId, int leaderEpoch, List<Integer> replicaIds, boolean hasQuorum) {}
+      int partition,
+      int groupId,
+      int leaderId,
+      int leaderEpoch,
+      List<Integer> replicaIds,
+      boolean hasQuorum) {}
 
   static TopicDescription describeTopic(TopicMetadata topic, ClusterView view) {
     List<Partition> partitions = new ArrayList<>();
@@ -35,6 +41,7 @@ public record TopicDescription(
       partitions.add(
           new Partition(
               partition.partitionIndex(),
+              groupId,
               partition.leaderId(),
               partition.leaderEpoch(),
               Arrays.stream(partition.replicaNodeIds()).boxed().toList(),
