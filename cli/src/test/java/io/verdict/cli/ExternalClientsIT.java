@@ -88,6 +88,22 @@ class ExternalClientsIT {
   }
 
   @Test
+  void acceptsTheIdempotentProducerOfJava3() throws Exception {
+    TopicPartition partition = clients.createTopic("java3", 1).get(0);
+    getLines(
+        runCommand(
+            "",
+            createToolCommand(
+                OLD_KAFKA,
+                "ProducerPerformance",
+                "--topic java3 --num-records 100 --record-size 10 --throughput -1 --producer-props"
+                    + " enable.idempotence=true bootstrap.servers="
+                    + servers)));
+
+    assertThat(clients.readPartition(partition, 100)).hasSize(100);
+  }
+
+  @Test
   void refusesTransactionalProducersOfProtocolV1() throws Exception {
     assertThat(runPython("init", "v1").output()).contains("fatal=True", "transaction protocol V1");
     assertThat(runKcat("value", "-P -t history -X transactional.id=v1").error())

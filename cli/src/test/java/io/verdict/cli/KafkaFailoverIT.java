@@ -1,5 +1,8 @@
 package io.verdict.cli;
 
+import static io.verdict.cli.KafkaProtocolIT.createFetch;
+import static io.verdict.cli.KafkaProtocolIT.createIncrementalFetch;
+import static io.verdict.cli.KafkaProtocolIT.getPartitions;
 import static io.verdict.cli.StockClients.TIMEOUT;
 import static io.verdict.cli.StockClients.beginTransaction;
 import static io.verdict.cli.StockClients.getValues;
@@ -9,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
+import io.verdict.client.VerdictAdmin;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +29,8 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +138,35 @@ class KafkaFailoverIT {
       producer.commitTransaction();
       assertThat(getValues(clients.readPartition(partition, offset + 1)))
           .containsExactly("committed", "last");
+    }
+  }
+
+  @Test
+  void interruptsAParkedFetchOnceWhenAnotherBrokerFails() throws IOException {
+    clients.waitForEndOffset(clients.createTopic("orders", 1).get(0), 0);
+    LocalNode leader;
+    try (VerdictAdmin admin = cluster.openAdmin()) {
+      leader =
+          cluster.processes().getNode(admin.describeTopic("orders").partitions().get(0).leaderId());
+    }
+    try (RawKafkaClient client = new RawKafkaClient(leader.config().listener())) {
+      FetchResponseData full =
+          client.exchangeRequest(
+              createFetch("orders", 0, IntStream.of(0)), 12, FetchResponseData.class);
+      client.sendRequest(createIncrementalFetch(full, 1), 12);
+      cluster.processes().getNodes(Role.BROKER).stream()
+          .filter(node -> !node.equals(leader))
+          .findFirst()
+          .orElseThrow()
+          .killProcess();
+
+      assertThat(getPartitions(client.receiveResponse(FetchResponseData.class)))
+          .extracting(partition -> Errors.forCode(partition.errorCode()))
+          .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER);
+      client.sendRequest(createIncrementalFetch(full, 2).setMaxWaitMs(100), 12);
+      assertThat(getPartitions(client.receiveResponse(FetchResponseData.class)))
+          .extracting(partition -> Errors.forCode(partition.errorCode()))
+          .containsExactly(Errors.NONE);
     }
   }
 

@@ -14,6 +14,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -209,13 +210,13 @@ class KafkaProtocolIT {
       id = producer.beginTransaction().getHandle().transactionId();
     }
     long producerId = (id.producerId() << 21 | id.epoch()) << 10 | 60;
-    TransactionHandle unused =
+    TransactionHandle laterHandle =
         new TransactionHandle(
             admin.describeCluster().clusterId(),
             new TransactionId(id.producerId(), id.epoch(), id.shard(), 5));
     await()
         .atMost(TIMEOUT)
-        .until(() -> admin.getStatus(unused).abortReason() == AbortReason.FENCED);
+        .until(() -> admin.getStatus(laterHandle).abortReason() == AbortReason.FENCED);
 
     assertThat(endTransaction("closed", producerId, 5, true).errorCode())
         .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
@@ -261,7 +262,7 @@ class KafkaProtocolIT {
         "0000000a0001006300000000ffff"
       })
   void closesTheConnectionAfterAnInvalidFrame(String hexadecimalBytes) throws IOException {
-    client.sendBytes(java.util.HexFormat.of().parseHex(hexadecimalBytes));
+    client.sendBytes(HexFormat.of().parseHex(hexadecimalBytes));
 
     assertThat(client.readUntilClosed()).isEmpty();
     broker.checkRunning();
@@ -374,7 +375,7 @@ class KafkaProtocolIT {
     }
   }
 
-  private static FetchRequestData createFetch(String topic, int waitMillis, IntStream indexes) {
+  static FetchRequestData createFetch(String topic, int waitMillis, IntStream indexes) {
     List<FetchPartition> partitions =
         indexes
             .mapToObj(
@@ -387,7 +388,7 @@ class KafkaProtocolIT {
         .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(partitions)));
   }
 
-  private static FetchRequestData createIncrementalFetch(FetchResponseData full, int epoch) {
+  static FetchRequestData createIncrementalFetch(FetchResponseData full, int epoch) {
     return new FetchRequestData()
         .setSessionId(full.sessionId())
         .setSessionEpoch(epoch)
@@ -399,7 +400,7 @@ class KafkaProtocolIT {
     return client.exchangeRequest(request, 12, FetchResponseData.class);
   }
 
-  private static List<PartitionData> getPartitions(FetchResponseData response) {
+  static List<PartitionData> getPartitions(FetchResponseData response) {
     return response.responses().stream().flatMap(topic -> topic.partitions().stream()).toList();
   }
 

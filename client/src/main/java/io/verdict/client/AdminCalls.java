@@ -188,6 +188,14 @@ final class AdminCalls {
 
   private void requestLatestTransaction(
       Call<Optional<TransactionHandle>> call, String transactionalId, List<OpenTransaction> open) {
+    if (!view.getMetadata().getPartitions().stream()
+        .allMatch(
+            partition ->
+                isBrokerAlive(partition.leaderId()) && view.hasQuorum(partition.groupId()))) {
+      throw new VerdictException(
+          ErrorCode.NO_QUORUM,
+          "A partition has no leader or quorum, so an open transaction could be missed");
+    }
     int shard = Shards.getHomeShard(transactionalId, session.getDescription().shardCount());
     long requestId = session.createRequestId();
     call.sendRequest(
