@@ -3,6 +3,7 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -108,10 +109,17 @@ final class RequestTable<K, V> {
     }
   }
 
+  private int selectTargetId(Request<V> request) {
+    if (request.nodeId != NodeIdentity.NO_NODE) {
+      return request.nodeId;
+    }
+    return request.message instanceof CoordinatorMessage.Forwardable
+        ? view.selectResolverId(request.groupId)
+        : view.getLeaderId(request.groupId);
+  }
+
   private void sendRequest(Request<V> request, long nowNanos) {
-    int nodeId =
-        request.nodeId == NodeIdentity.NO_NODE ? view.getLeaderId(request.groupId) : request.nodeId;
-    Connection connection = view.getConnection(nodeId, request.groupId);
+    Connection connection = view.getConnection(selectTargetId(request), request.groupId);
     if (connection == null || !connection.isWritable()) {
       resendTimer.recordFailure(request);
     } else {

@@ -114,6 +114,12 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   }
 
   @Override
+  public int selectResolverId(int shardGroupId) {
+    int leaderId = getLeaderId(shardGroupId);
+    return hasQuorum(shardGroupId) ? leaderId : subscriptions.drawResponsiveId(leaderId);
+  }
+
+  @Override
   public boolean hasQuorum(int groupId) {
     if (groupId >= 0 && groupId < electedLeaders.length) {
       return loop.getActiveNanos() < electedLeaders[groupId].quorumExpiryNanos;

@@ -25,6 +25,14 @@ public interface ClusterView {
   int getLeaderId(int groupId);
 
   /**
+   * Returns the node to ask for the outcomes of a shard: its leader or, while that shows no quorum,
+   * a random responsive controller, which forwards the request if it can reach the leader.
+   */
+  default int selectResolverId(int shardGroupId) {
+    return getLeaderId(shardGroupId);
+  }
+
+  /**
    * For the metadata log or a shard, returns whether its leader has shown within the last 2.4 s
    * that it has a quorum. For a partition, returns whether a majority of its replicas is alive.
    */
@@ -39,7 +47,19 @@ public interface ClusterView {
 
   /** Sends {@code message} to the group's leader. Returns false if it was certainly not sent. */
   default boolean sendToLeader(int groupId, Message message) {
-    Connection connection = getConnection(getLeaderId(groupId), groupId);
+    return sendToNode(getLeaderId(groupId), groupId, message);
+  }
+
+  /** Like {@link #sendToLeader}, for the node that {@link #selectResolverId} returns. */
+  default boolean sendToResolver(int shardGroupId, Message message) {
+    int nodeId = selectResolverId(shardGroupId);
+    return nodeId == getLeaderId(shardGroupId)
+        ? sendToLeader(shardGroupId, message)
+        : sendToNode(nodeId, shardGroupId, message);
+  }
+
+  private boolean sendToNode(int nodeId, int groupId, Message message) {
+    Connection connection = getConnection(nodeId, groupId);
     if (connection != null) {
       connection.send(message);
     }

@@ -104,6 +104,14 @@ final class ControllerSubscriptions {
     }
   }
 
+  /** Returns a random controller that was heard from recently, or else {@code defaultId}. */
+  int drawResponsiveId(int defaultId) {
+    List<Subscription> candidates = subscriptions.stream().filter(this::isResponsive).toList();
+    return candidates.isEmpty()
+        ? defaultId
+        : candidates.get(loop.getRandom().nextInt(candidates.size())).nodeId;
+  }
+
   private void switchSource() {
     long highestVersion = getHighestVersion();
     List<Subscription> candidates =

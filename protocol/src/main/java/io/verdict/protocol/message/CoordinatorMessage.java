@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * until it is answered. Responses may be out of order.
  */
 public sealed interface CoordinatorMessage extends Message {
+  /** A request that any controller accepts, and forwards if another one leads the shard. */
+  interface Forwardable extends Message {}
+
   /**
    * Asks a producer's home shard for a new epoch. The home shard is the hash of {@code
    * transactionalId}, or any shard for a producer without one; it equals {@code producerId %
@@ -65,11 +68,12 @@ public sealed interface CoordinatorMessage extends Message {
   @Tag(4)
   record AbortTransaction(
       TransactionId transactionId, int[] participantGroupIds, AbortReason reason)
-      implements CoordinatorMessage {}
+      implements CoordinatorMessage, Forwardable {}
 
   /** Reads a transaction's decision without making one. */
   @Tag(5)
-  record GetTransactionStatus(TransactionId transactionId) implements CoordinatorMessage {}
+  record GetTransactionStatus(TransactionId transactionId)
+      implements CoordinatorMessage, Forwardable {}
 
   /**
    * Answers {@link CommitTransaction}, {@link AbortTransaction} and {@link GetTransactionStatus}.
@@ -96,7 +100,7 @@ public sealed interface CoordinatorMessage extends Message {
    */
   @Tag(8)
   record InquireOutcome(int groupId, TransactionId transactionId, @Nullable AbortReason abortReason)
-      implements CoordinatorMessage, NodeOnly {}
+      implements CoordinatorMessage, NodeOnly, Forwardable {}
 
   /** A broker asks a producer's home shard about an epoch. */
   @Tag(9)
@@ -136,7 +140,7 @@ public sealed interface CoordinatorMessage extends Message {
 
   /** Reads the state of an idempotency key without deciding it. */
   @Tag(14)
-  record LookupKey(long requestId, String key) implements CoordinatorMessage {}
+  record LookupKey(long requestId, String key) implements CoordinatorMessage, Forwardable {}
 
   /**
    * Returns the transaction that committed an idempotency key, or else closes the key.
@@ -145,7 +149,7 @@ public sealed interface CoordinatorMessage extends Message {
    */
   @Tag(15)
   record ResolveKey(long requestId, String key, long handleLogTimeMillis)
-      implements CoordinatorMessage {
+      implements CoordinatorMessage, Forwardable {
     public static final long NO_HANDLE = -1;
   }
 
@@ -226,6 +230,20 @@ public sealed interface CoordinatorMessage extends Message {
    */
   record ProducerDescription(
       String transactionalId, TransactionId latestTransaction, @Nullable Decision decision) {}
+
+  /**
+   * Carries a resolution or an inquiry from a controller to the shard's leader.
+   *
+   * @param requesterId names the connection on which the controller received {@code message}
+   */
+  @Tag(25)
+  record ForwardedRequest(long requesterId, byte[] message)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** Carries the answer to a {@link ForwardedRequest}. */
+  @Tag(26)
+  record ForwardedResponse(long requesterId, byte[] message)
+      implements CoordinatorMessage, NodeOnly {}
 
   /**
    * Opens an epoch, which closes the producer's earlier one, or only closes an epoch.

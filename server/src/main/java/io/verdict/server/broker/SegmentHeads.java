@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * earlier head's list ends. So the heap and the checkpoint hold only those of the last segment.
  */
 final class SegmentHeads {
+  private static final byte[] INITIAL_STATE = {};
+
   private final Replica replica;
   private final NavigableMap<Long, Head> headsByBaseIndex = new TreeMap<>();
   private @Nullable AbortedRange cachedRange;
@@ -36,7 +38,7 @@ final class SegmentHeads {
     this.replica = replica;
   }
 
-  /** Reports null if the segment was deleted or is corrupt. The callback may run in this call. */
+  /** Reports null if the head cannot be read or rebuilt. The callback may run in this call. */
   void readHead(long baseIndex, Consumer<@Nullable Head> callback) {
     Head cached = headsByBaseIndex.get(baseIndex);
     if (cached != null) {
@@ -104,13 +106,49 @@ final class SegmentHeads {
 
   private void readSnapshot(
       long baseIndex, Consumer<PartitionSnapshot.@Nullable Version1> callback) {
+    readState(
+        baseIndex,
+        data -> callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data)));
+  }
+
+  private void readState(long baseIndex, Consumer<byte @Nullable []> callback) {
     if (isClosed) {
+      callback.accept(null);
+    } else if (baseIndex == 0) {
+      callback.accept(INITIAL_STATE);
+    } else {
+      replica.readSegmentState(
+          baseIndex,
+          data -> {
+            if (data != null || isClosed) {
+              callback.accept(data);
+            } else {
+              rebuildState(baseIndex, callback);
+            }
+          });
+    }
+  }
+
+  private void rebuildState(long baseIndex, Consumer<byte @Nullable []> callback) {
+    Segment previous =
+        replica.getLog().getSegments().stream()
+            .filter(segment -> segment.baseIndex() < baseIndex && segment.lastIndex() == baseIndex)
+            .findFirst()
+            .orElse(null);
+    if (previous == null) {
       callback.accept(null);
       return;
     }
-    replica.readSegmentState(
-        baseIndex,
-        data -> callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data)));
+    readState(
+        previous.baseIndex(),
+        previousHead -> {
+          if (previousHead == null || isClosed) {
+            callback.accept(null);
+          } else {
+            new HeadRebuilder(replica.getLog(), previousHead, baseIndex, callback)
+                .replayEntries(previous.baseIndex() + 1);
+          }
+        });
   }
 
   /** Frees the heads of deleted segments, and a range that was not used since the last call. */

@@ -148,7 +148,7 @@ final class TransactionMonitor {
     int shardGroupId = getShardGroupId(watch);
     watch.inquiryNanos = nowNanos + RESEND_NANOS;
     boolean isSent =
-        cluster.sendToLeader(
+        cluster.sendToResolver(
             shardGroupId,
             new InquireOutcome(watch.leader.getGroupId(), watch.transaction.id, watch.abortReason));
     watch.inquiryCount = isSent && cluster.hasQuorum(shardGroupId) ? watch.inquiryCount + 1 : 0;

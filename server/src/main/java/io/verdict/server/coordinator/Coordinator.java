@@ -13,6 +13,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
+import io.verdict.protocol.message.CoordinatorMessage.Forwardable;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
@@ -44,6 +45,7 @@ public final class Coordinator {
   private final int shardCount;
   private final List<Shard> ownedShards = new ArrayList<>();
   private final @Nullable Shard[] shardsByNumber;
+  private final RequestForwarder forwarder;
 
   /**
    * Opens this loop's shards and registers their message handlers. It is called on the loop.
@@ -62,6 +64,7 @@ public final class Coordinator {
       CoordinatorConfig config) {
     shardCount = description.shardCount();
     shardsByNumber = new Shard[shardCount];
+    forwarder = new RequestForwarder(context);
     for (int number = 0; number < shardCount; number++) {
       int groupId = GroupIds.getShardGroupId(number);
       if (context.ownsGroup(groupId)) {
@@ -104,16 +107,32 @@ public final class Coordinator {
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         AbortTransaction.class,
-        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+        (connection, message) ->
+            routeForwardable(message, TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         GetTransactionStatus.class,
-        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+        (connection, message) ->
+            routeForwardable(message, TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         VerifyTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         InquireOutcome.class,
-        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+        (connection, message) ->
+            routeForwardable(message, TransactionRequest.fromMessage(connection, message)));
+  }
+
+  private void routeForwardable(Forwardable message, TransactionRequest request) {
+    routeRequest(request);
+    forwardIfFollower(request.requester().connection(), request.id().shard(), message);
+  }
+
+  /** The requester is told NOT_LEADER too, so it keeps resending until an answer arrives. */
+  private void forwardIfFollower(Connection connection, int shardNumber, Forwardable message) {
+    Shard shard = getShard(shardNumber);
+    if (shard != null && shard.getLeader() == null) {
+      forwarder.forwardRequest(connection, shardNumber, message);
+    }
   }
 
   private void routeRequest(TransactionRequest request) {
@@ -136,7 +155,9 @@ public final class Coordinator {
                 Limits.isValidKey(message.key()),
                 Shards.getKeyShard(message.key(), shardCount),
                 leader -> leader.keys().lookupKey(connection, message),
-                error -> connection.send(KeyManager.createRefusal(message.requestId(), error))));
+                error ->
+                    refuseKeyRequest(
+                        connection, message, message.requestId(), message.key(), error)));
     dispatcher.register(
         ResolveKey.class,
         (connection, message) ->
@@ -145,7 +166,17 @@ public final class Coordinator {
                     && message.handleLogTimeMillis() >= ResolveKey.NO_HANDLE,
                 Shards.getKeyShard(message.key(), shardCount),
                 leader -> leader.keys().resolveKey(connection, message),
-                error -> connection.send(KeyManager.createRefusal(message.requestId(), error))));
+                error ->
+                    refuseKeyRequest(
+                        connection, message, message.requestId(), message.key(), error)));
+  }
+
+  private void refuseKeyRequest(
+      Connection connection, Forwardable message, long requestId, String key, ErrorCode error) {
+    connection.send(KeyManager.createRefusal(requestId, error));
+    if (error == ErrorCode.NOT_LEADER) {
+      forwardIfFollower(connection, Shards.getKeyShard(key, shardCount), message);
+    }
   }
 
   private void registerProducerHandlers(MessageDispatcher dispatcher) {

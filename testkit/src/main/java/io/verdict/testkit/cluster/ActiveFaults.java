@@ -8,7 +8,10 @@ import java.util.List;
 
 /** The faults in effect. It tells the history when they may have cost a quorum. */
 final class ActiveFaults {
-  static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(2);
+  /**
+   * A client closes a connection that is silent for longer, and with it what is still in flight.
+   */
+  private static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(5);
 
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(20);
   private static final long NONE = -1;
@@ -28,7 +31,8 @@ final class ActiveFaults {
    * @param impairedNodes the nodes without which the others work normally
    * @param apply is repeated after the links are healed because another fault has ended
    */
-  private record Fault(List<SimulatedNode> impairedNodes, Runnable apply, Runnable undo) {}
+  private record Fault(
+      List<SimulatedNode> impairedNodes, boolean delaysMessages, Runnable apply, Runnable undo) {}
 
   ActiveFaults(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -38,11 +42,16 @@ final class ActiveFaults {
 
   /** Runs {@code undo} after {@code duration}, or when all faults end. */
   void addFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable undo) {
-    startFault(duration, new Fault(impairedNodes, () -> {}, undo));
+    startFault(duration, new Fault(impairedNodes, false, () -> {}, undo));
   }
 
   void addLinkFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable apply) {
-    startFault(duration, new Fault(impairedNodes, apply, () -> {}));
+    startFault(duration, new Fault(impairedNodes, true, apply, () -> {}));
+  }
+
+  /** Adds a fault that may delay any message. */
+  void addDelayFault(Duration duration, Runnable undo) {
+    startFault(duration, new Fault(cluster.nodes, true, () -> {}, undo));
   }
 
   private void startFault(Duration duration, Fault fault) {
@@ -67,7 +76,7 @@ final class ActiveFaults {
   /** Extends the recorded intervals to the present; {@link #endIntervals} completes them. */
   void updateHistory() {
     long nowNanos = context.createTimestamp();
-    if (faults.stream().anyMatch(fault -> fault.impairedNodes().equals(cluster.nodes))) {
+    if (faults.stream().anyMatch(Fault::delaysMessages)) {
       lastNetworkFaultNanos = nowNanos;
     }
     int toleratedCount = (cluster.controllers.size() - 1) / 2;

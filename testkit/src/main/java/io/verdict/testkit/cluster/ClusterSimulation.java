@@ -146,7 +146,8 @@ public final class ClusterSimulation {
     workload.stopArrivals();
     commitToAllPartitions();
     context.waitUntil("every call has returned", Duration.ofSeconds(45), workload::isIdle);
-    readers.add(new SimulatedReader(context, cluster, 1, /* readsFollowers= */ true));
+    readers.add(
+        new SimulatedReader(context, cluster, 1, /* readsFollowers= */ context.drawEvent(0.5)));
     context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
     context.waitUntil(
         "the readers reach the end",

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,14 @@ final class DiskDamage {
     return target.isController() && cluster.controllers.size() == 1 ? null : target;
   }
 
-  void eraseDisk(SimulatedNode node) {
+  /** The node may have been the last witness of the others' backups, so those are discarded. */
+  private void markDamaged(SimulatedNode node) {
     cluster.damagedNode = node;
+    backupsByNodeId.keySet().retainAll(Set.of(node.getNodeId()));
+  }
+
+  void eraseDisk(SimulatedNode node) {
+    markDamaged(node);
     node.eraseDisk();
   }
 
@@ -101,7 +108,7 @@ final class DiskDamage {
   private void restartWithWitnesses(SimulatedNode node, Runnable damage) {
     waitUntilAllServe();
     context.simulator.runFor(WITNESS_DELAY);
-    cluster.damagedNode = node;
+    markDamaged(node);
     damage.run();
     waitUntilAllServe();
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +147,7 @@ final class FaultInjector {
       }
       case SCHEDULING_JITTER -> {
         process.setSchedulingJitter(context.drawDuration(5, 1_500));
-        faults.addFault(duration, cluster.nodes, () -> process.setSchedulingJitter(Duration.ZERO));
+        faults.addDelayFault(duration, () -> process.setSchedulingJitter(Duration.ZERO));
       }
       case DEPOSE_LEADERS ->
           node.getLoops()
@@ -164,10 +165,11 @@ final class FaultInjector {
       case NODE_ISOLATION ->
           faults.addLinkFault(duration, List.of(node), () -> network.isolateHost(node.getHost()));
       case NETWORK_PARTITION -> partitionNetwork(duration);
+      case CONTROLLER_CUT -> cutController(context.drawElement(cluster.controllers), duration);
       case LINK_DELAY -> delayLinks(node, duration);
       case MESSAGE_DELAY -> {
         delayedMessageType = drawMessageType();
-        faults.addFault(duration, cluster.nodes, () -> delayedMessageType = null);
+        faults.addDelayFault(duration, () -> delayedMessageType = null);
       }
       case CONNECTION_RESET -> network.resetConnections(context.drawElement(listHosts()));
       case PRODUCER_KILL -> applyToProducer(SimulatedProducer::killProcess);
@@ -264,9 +266,20 @@ final class FaultInjector {
         });
   }
 
+  private void cutController(SimulatedNode controller, Duration duration) {
+    List<String> hosts =
+        listHosts().stream()
+            .filter(host -> context.drawEvent(0.6))
+            .collect(Collectors.toCollection(ArrayList::new));
+    cluster.controllers.forEach(node -> hosts.remove(node.getHost()));
+    faults.addLinkFault(
+        duration,
+        List.of(controller),
+        () -> network.partitionHosts(List.of(controller.getHost()), hosts));
+  }
+
   private void delayLinks(SimulatedNode node, Duration duration) {
-    Duration maxDelay =
-        context.drawDuration(20, (double) ActiveFaults.MAX_MESSAGE_DELAY.toMillis());
+    Duration maxDelay = context.drawDuration(20, 2_000);
     List<String> hosts = listHosts().stream().filter(host -> context.drawEvent(0.7)).toList();
     faults.addLinkFault(
         duration,

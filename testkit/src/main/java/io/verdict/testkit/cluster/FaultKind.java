@@ -24,6 +24,8 @@ enum FaultKind {
   NODE_ISOLATION,
   /** Two sides, in one direction or both. Hosts on neither side reach both. */
   NETWORK_PARTITION,
+  /** One controller is cut from clients and brokers, but not from the other controllers. */
+  CONTROLLER_CUT,
   LINK_DELAY,
   /** Messages of one type are delayed, so that other connections overtake them. */
   MESSAGE_DELAY,

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
+import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +162,58 @@ class FailureScenarioTest {
     assertThat(resolver.isIdle()).isFalse();
     scenario.cluster.controllers.get(0).startProcess();
     scenario.waitUntil(Duration.ofSeconds(4), resolver::isIdle);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void resolvesAndReleasesReadersThroughAMajorityThatExcludesTheLeader() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    SimulatedProducer producer = scenario.openProducer();
+    CheckoutAttempt committed = scenario.commitTransaction(producer);
+    CheckoutAttempt open = scenario.startCheckout(producer, Api.TRANSACTION, Event.Intent.ABANDON);
+    scenario.runFor(Duration.ofMillis(100));
+    int shard = ((TransactionHandle) open.getHandle()).transactionId().shard();
+    SimulatedNode leader = scenario.cluster.findLeader(GroupIds.getShardGroupId(shard));
+
+    scenario.network.partitionHosts(
+        List.of(leader.getHost()), List.of("resolver", "node3", "node4", "node5"));
+    producer.killProcess();
+    scenario.waitUntil(Duration.ofSeconds(10), () -> countBlockedPartitions(scenario) == 0);
+    var committedOutcome = scenario.resolveHandle(committed);
+    VerdictAdmin admin = new Resolver(scenario.context, scenario.cluster, "resolver").admin;
+    var keyStatuses =
+        IntStream.range(0, 20).mapToObj(key -> admin.resolveKeyAsync("key" + key)).toList();
+
+    scenario.waitUntil(
+        Duration.ofSeconds(3),
+        () ->
+            committedOutcome.isDone() && keyStatuses.stream().allMatch(CompletableFuture::isDone));
+    assertThat(committedOutcome.join()).isInstanceOf(Committed.class);
+    assertThat(keyStatuses).allMatch(status -> status.join().state() == KeyState.CLOSED);
+    assertThat(scenario.cluster.findLeader(GroupIds.getShardGroupId(shard))).isEqualTo(leader);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void servesOnlyCommittedRecordsFromSegmentsWithCorruptHeads() {
+    Scenario scenario = Scenario.startClusterWithTinyStorage();
+    SimulatedProducer producer = scenario.openProducer();
+    for (int count = 0; count < 300; count++) {
+      scenario.startCheckout(producer, Api.TRANSACTION, Event.Intent.ABORT);
+      scenario.commitTransaction(producer);
+      scenario.runFor(Duration.ofMillis(50));
+    }
+    scenario.runFor(Duration.ofSeconds(10));
+
+    for (SimulatedNode node : scenario.cluster.nodes) {
+      List<String> paths =
+          node.disk.listFiles().stream()
+              .filter(path -> path.startsWith("segments/" + GroupIds.FIRST_PARTITION + "-"))
+              .toList();
+      assertThat(paths).hasSizeGreaterThan(5);
+      paths.forEach(path -> node.disk.corruptByte(path, 20));
+    }
+
     scenario.checkPromises();
   }
 

@@ -3,8 +3,6 @@ package io.verdict.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
-import io.verdict.server.node.ComponentConfigs;
-import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -101,22 +99,7 @@ class NodeIdentityTest {
 
   @Test
   void race10AllNodesRestartAtOnceWithRecycledWalFiles() {
-    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
-    Scenario scenario =
-        new Scenario(
-            new ClusterPlan(
-                3,
-                3,
-                3,
-                1,
-                1,
-                new ComponentConfigs(
-                    StorageConfig.TINY,
-                    defaults.raft(),
-                    defaults.controller(),
-                    defaults.coordinator(),
-                    defaults.broker())));
-    scenario.waitUntilReplicated();
+    Scenario scenario = Scenario.startClusterWithTinyStorage();
     List<Long> directoryIds = listDirectoryIds(scenario);
 
     for (int round = 0; round < 3; round++) {
@@ -177,18 +160,19 @@ class NodeIdentityTest {
 
   @Test
   void haltsAnOldCopyWhenItsOnlyWitnessAnswersLate() {
-    Scenario scenario = Scenario.startCluster(3, 3, 1);
-    SimulatedNode node = scenario.cluster.controllers.get(2);
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    SimulatedNode node = scenario.cluster.controllers.get(4);
     long directoryId = node.getDirectoryId();
     scenario.runFor(Duration.ofSeconds(1));
-    scenario.network.partitionHosts(List.of("node2"), List.of("node1", "node3", "node4", "node5"));
+    scenario.network.partitionHosts(
+        List.of("node4"), List.of("node0", "node2", "node3", "node5", "node6", "node7"));
     SimulatedNode.Backup backup = node.createBackup();
     scenario.runFor(Duration.ofSeconds(10));
     node.restoreBackup(backup);
     // Drops the position reports that the partition has held back.
     scenario.cluster.nodes.forEach(other -> scenario.network.resetConnections(other.getHost()));
     scenario.network.healLinks();
-    scenario.network.isolateHost("node0");
+    scenario.network.isolateHost("node1");
     node.startProcess();
     scenario.waitUntil(Duration.ofSeconds(5), node::isServing);
     assertThat(node.getDirectoryId()).isEqualTo(directoryId);

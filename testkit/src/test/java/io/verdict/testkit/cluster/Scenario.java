@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.FinalOutcome;
+import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
@@ -33,6 +35,21 @@ final class Scenario {
   static Scenario startCluster(int controllerCount, int brokerCount, int partitionCount) {
     Scenario scenario =
         new Scenario(ClusterPlan.createDefault(controllerCount, brokerCount, partitionCount));
+    scenario.waitUntilReplicated();
+    return scenario;
+  }
+
+  /** Starts three nodes with both roles, whose WAL files and segments fill quickly. */
+  static Scenario startClusterWithTinyStorage() {
+    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
+    ComponentConfigs components =
+        new ComponentConfigs(
+            StorageConfig.TINY,
+            defaults.raft(),
+            defaults.controller(),
+            defaults.coordinator(),
+            defaults.broker());
+    Scenario scenario = new Scenario(new ClusterPlan(3, 3, 3, 1, 1, components));
     scenario.waitUntilReplicated();
     return scenario;
   }
