@@ -164,7 +164,9 @@ class KafkaProtocolIT {
 
   @Test
   void repeatsTheLoggedOutcomeAfterFencing() throws IOException {
+    createTopic("retried", 1);
     long producerId = initProducer("retried");
+    produceTransactional("retried", producerId, 0);
     assertThat(endTransaction("retried", producerId, 0, true).producerEpoch()).isEqualTo((short) 1);
     initProducer("retried");
 
@@ -173,6 +175,15 @@ class KafkaProtocolIT {
         .isEqualTo(Errors.INVALID_TXN_STATE.code());
     assertThat(endTransaction("retried", producerId, 1, true).errorCode())
         .isEqualTo(Errors.PRODUCER_FENCED.code());
+  }
+
+  @Test
+  void abortsACommitThatOvertookAllItsRecords() throws IOException {
+    long producerId = initProducer("overtaken");
+
+    assertThat(endTransaction("overtaken", producerId, 0, true).errorCode())
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
+    assertThat(endTransaction("overtaken", producerId, 0, false).errorCode()).isZero();
   }
 
   @Test
@@ -196,6 +207,7 @@ class KafkaProtocolIT {
     assertThat(
             endTransaction("rollover", retry.producerId(), retry.producerEpoch(), true).errorCode())
         .isEqualTo(Errors.PRODUCER_FENCED.code());
+    produceTransactional("rollover", replacement, 0);
     assertThat(endTransaction("rollover", replacement, 0, true).errorCode()).isZero();
   }
 
@@ -221,6 +233,8 @@ class KafkaProtocolIT {
     assertThat(endTransaction("closed", producerId, 5, true).errorCode())
         .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
     EndTxnResponseData successor = endTransaction("closed", producerId, 5, false);
+    createTopic("closed", 1);
+    produceTransactional("closed", successor.producerId(), successor.producerEpoch());
     assertThat(
             endTransaction("closed", successor.producerId(), successor.producerEpoch(), true)
                 .errorCode())
@@ -239,6 +253,7 @@ class KafkaProtocolIT {
         .isEqualTo(Errors.UNSUPPORTED_VERSION.code());
     client.sendRequest(createTransactionalProduce("v1", producerId, 0), 11);
     assertThat(receiveProduce().errorMessage()).contains("transaction protocol V1");
+    produceTransactional("v1", producerId, 0);
     assertThat(endTransaction("v1", producerId, 0, true).errorCode()).isZero();
   }
 

@@ -42,6 +42,7 @@ record ShardLeader(
 
   void onTick() {
     log.onTick();
+    transactions.onTick();
     propagator.advancePropagation();
     evictor.onTick();
   }

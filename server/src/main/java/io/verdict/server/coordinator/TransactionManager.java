@@ -10,6 +10,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.security.Authorizer;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,9 @@ final class TransactionManager {
   /** An epoch with more scattered undecided sequences is closed, which frees its pages. */
   static final int MAX_PARTIAL_PAGES_PER_EPOCH = 1_024;
 
+  /** Several inquiry intervals, at four ticks per second. */
+  private static final int MAX_DEFERRAL_TICKS = 12;
+
   private final ShardState state;
   private final ShardStore store;
   private final LeaderLog log;
@@ -37,11 +41,17 @@ final class TransactionManager {
   /** Partitions that asked about undecided transactions. They ask again, so it may be cleared. */
   private final Map<TransactionId, Set<Requester>> inquirers = new HashMap<>();
 
+  /** Kafka producers' commits that wait for a partition's inquiry, oldest first. */
+  private final Map<TransactionId, DeferredCommit> deferredCommits = new LinkedHashMap<>();
+
+  private long tickCount;
   private int inquirerCount;
   private int pendingCommitCount;
 
   /** A decision of a closed epoch, and the principal that opened that epoch. */
   private record ClosedDecision(String owner, Decision decision) {}
+
+  private record DeferredCommit(TransactionRequest request, long expirationTick) {}
 
   /** A transaction whose key is being read or whose record is uncommitted. */
   private static final class PendingDecision {
@@ -90,7 +100,9 @@ final class TransactionManager {
 
   /** Returns whether a request or an inquiry shows that an undecided transaction has begun. */
   boolean isKnownOpen(TransactionId id) {
-    return pendingDecisions.containsKey(id) || inquirers.containsKey(id);
+    return pendingDecisions.containsKey(id)
+        || inquirers.containsKey(id)
+        || deferredCommits.containsKey(id);
   }
 
   /** Handles a request; only if {@code confirmed} does the absence of a decision prove anything. */
@@ -112,12 +124,42 @@ final class TransactionManager {
     PendingDecision pending = pendingDecisions.get(id);
     if (pending != null) {
       pending.addRequest(request);
+    } else if (request.isDelegatedCommit() && !inquirers.containsKey(id)) {
+      deferCommit(request);
     } else if (request.commit() || request.abortReason() != null) {
       startDecision(request);
     } else if (request.requester().isPartition()) {
       addInquirer(request);
     } else {
       reportAbsence(request, ErrorCode.NONE, confirmed);
+    }
+  }
+
+  /**
+   * A Kafka producer commits only a transaction with records, but a race in the Java client can
+   * send EndTxn before them. So the commit waits until a partition shows that it has a record.
+   */
+  private void deferCommit(TransactionRequest request) {
+    DeferredCommit previous = deferredCommits.get(request.id());
+    if (previous == null && deferredCommits.size() >= maxPendingRequests) {
+      sendUndecided(request, ErrorCode.OVERLOADED);
+      return;
+    }
+    long expirationTick =
+        previous == null ? tickCount + MAX_DEFERRAL_TICKS : previous.expirationTick();
+    deferredCommits.put(request.id(), new DeferredCommit(request, expirationTick));
+  }
+
+  /** Aborts the transactions whose commit has waited too long for an inquiry. */
+  void onTick() {
+    tickCount++;
+    while (!deferredCommits.isEmpty()) {
+      DeferredCommit oldest = deferredCommits.values().iterator().next();
+      if (oldest.expirationTick() > tickCount) {
+        return;
+      }
+      deferredCommits.remove(oldest.request().id());
+      handleRequest(oldest.request().toAbort(AbortReason.WRITE_FAILED));
     }
   }
 
@@ -282,6 +324,10 @@ final class TransactionManager {
         .computeIfAbsent(request.id(), unused -> new LinkedHashSet<>())
         .add(request.requester())) {
       inquirerCount++;
+    }
+    DeferredCommit deferred = deferredCommits.remove(request.id());
+    if (deferred != null) {
+      handleRequest(deferred.request());
     }
   }
 

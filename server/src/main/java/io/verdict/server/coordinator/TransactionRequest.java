@@ -82,6 +82,17 @@ record TransactionRequest(
         NO_PARTICIPANTS);
   }
 
+  /** Returns whether a node commits for a Kafka producer, which names no participants. */
+  boolean isDelegatedCommit() {
+    return commit
+        && participantGroupIds.length == 0
+        && requester.connection().getPeer().node() != null;
+  }
+
+  TransactionRequest toAbort(AbortReason reason) {
+    return new TransactionRequest(requester, id, false, reason, null, participantGroupIds);
+  }
+
   /** Returns why this request is invalid in any state, or NONE. */
   ErrorCode getValidationError(int shardCount) {
     if (participantGroupIds.length > Limits.MAX_PARTITIONS_PER_TRANSACTION) {

@@ -1,0 +1,43 @@
+# The Kafka protocol
+
+## Problem
+
+The consumers are stock Kafka clients, and each follows hundreds of partitions that are spread over a broker's event loops. At 120,000 records/s almost every fetch concerns a few of them. A paced loop adds up to 2 ms per hand-off. Stock transactional producers must map onto a protocol that has no begin, add-partitions or complete record.
+
+## Fetch
+
+The first two options were rejected by counting, not built.
+
+| Option | Hand-offs from a commit to its response | Cost per fetch |
+|---|---|---|
+| Ask every loop, park, ask again when woken | 3, and 2 more for every request | the session's size, unless each loop mirrors the session |
+| One pushed read per partition, armed again by the next fetch | 1, and 2 more for each partition served | changed partitions. `fetch.min.bytes` is never reached, because the first small read blocks the rest |
+| **Each partition streams to the session (chosen)** | 1 | changed partitions |
+
+A watch keeps its own offset and pushes references to committed batches. The session restarts it only if the client does not continue where the last response ended. Reading ahead is charged to nested budgets: partition, session and loop, node. With one budget per session, the connection's own loop would always refill it first and starve a lagging consumer's other partitions.
+
+A session belongs to its connection. The Java client sends a full fetch after a disconnect anyway, so there is no cache to size or evict. Clients without sessions (librdkafka, kafkajs) use the same state.
+
+Aborted batches are dropped on the broker, so a response needs something that advances the position. An empty batch does not move kafkajs, so a commit marker stands at the last aborted offset. It carries the leader epoch of that offset, so that a consumer's epoch never goes back.
+
+A deposed leader has a shorter log, and `OFFSET_OUT_OF_RANGE` from it would reset a consumer. That error waits for a leadership confirmation.
+
+### A paused broker
+
+With a broker stopped for 4 s, leaders moved in 1 s, but the stock consumer delivered nothing from its partitions until it resumed: a fetch without an answer gives no reason to refresh metadata. A response cannot name partitions outside its session. So every other broker now reports one retriable error per topic. With one of 6 brokers stopped for 8 s and 2 consumers, the longest checkout was 1.36 s (one run). By its source, the Java client can send that metadata request to the paused broker, with a probability of about one in the number of brokers, and then waits for `request.timeout.ms`.
+
+## Transactions
+
+A Produce request has no timeout and no room for our epoch. The options were a lookup at the coordinator for each producer, or packing producer id (32 bits), epoch (21) and timeout (10, in seconds) into Kafka's producer id. Packing leaves brokers without state: any broker answers any EndTxn from the log. Kafka's 15-bit epoch is the sequence. Rollover, and recovery from an epoch that was closed as idle, are the same compare-and-set reopen. Its request id is the old producer id, so a retry gets the same successor.
+
+V1 is refused at FindCoordinator where possible, because that response has a message field and comes before any fencing.
+
+### Bug: a commit without records
+
+In a run of 600 stock producers on an overloaded machine, one checkout of 135,894 never returned. None of its records was delivered, and no partition was held back. There was no thread dump, but the client's source explains all three observations. `Sender` evaluates `accumulator.hasIncomplete()` before it takes the lock in `nextRequest`. If it is descheduled in between, the application can send and commit, and EndTxn leaves before the records. Verdict committed the empty transaction, `commitTransaction` returned normally, and the records stayed in the client.
+
+The wrong assumption was that EndTxn follows all batches. The client never ends an empty transaction, so the shard now defers such a commit until a partition has inquired, and aborts it after 3 s. A partition inquires before it acknowledges the write, so the wait is normally zero. The same race after some records were acknowledged cannot be detected by any broker; `flush()` before the commit prevents both.
+
+## Measurements
+
+The target for stock producers is not measured properly yet. One run of `workloads/checkout-serial` with `--driver kafka_producer`, on 3 controllers and 6 brokers, gave 1,400 to 4,100 txn/s per second of the run, while other work kept the 32 cores at a load average of 42 to 66.
