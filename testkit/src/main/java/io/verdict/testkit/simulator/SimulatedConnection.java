@@ -78,6 +78,9 @@ final class SimulatedConnection implements Connection {
             .getNetwork()
             .getInterceptor()
             .interceptMessage(getLocalHost(), getRemoteHost(), message);
+    if (extraDelayNanos == SimulatedNetwork.Interceptor.DROP) {
+      return;
+    }
     if (unflushedFrames.isEmpty()) {
       loop.addFlushTask(this::flushFrames);
     }

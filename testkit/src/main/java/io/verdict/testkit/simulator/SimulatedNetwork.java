@@ -25,6 +25,9 @@ public final class SimulatedNetwork {
   /** Sees each message when it is sent. */
   @FunctionalInterface
   public interface Interceptor {
+    /** Discards the message; only for one that its sender itself may drop. */
+    long DROP = -1;
+
     /** Returns extra nanoseconds of delay, which also hold back the connection's later messages. */
     long interceptMessage(String sourceHost, String targetHost, Message message);
   }

@@ -1,5 +1,8 @@
 package io.verdict.testkit.workload;
 
+import java.util.ArrayList;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Seek;
@@ -12,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -47,6 +51,7 @@ final class RecordConsumer implements Runnable {
   private volatile boolean isDraining;
   private volatile boolean isStopped;
   private @Nullable Map<TopicPartition, Long> endOffsets;
+  private long rejoinNanos;
 
   RecordConsumer(
       Workload workload,
@@ -108,6 +113,7 @@ final class RecordConsumer implements Runnable {
       while (!isStopped) {
         long nextPollNanos = System.nanoTime() + workload.consumers().pollInterval().toNanos();
         pollRecords();
+        rejoinIfDue();
         LockSupport.parkNanos(nextPollNanos - System.nanoTime());
       }
     } catch (RuntimeException | Error e) {
@@ -120,12 +126,34 @@ final class RecordConsumer implements Runnable {
 
   private void assignPartitions() {
     if (workload.consumers().mode() == ConsumerMode.GROUP) {
-      consumer.subscribe(topicNames, new RebalanceListener());
+      joinGroup();
       return;
     }
     consumer.assign(task.partitions().stream().map(PartitionStart::toTopicPartition).toList());
     task.partitions().forEach(start -> consumer.seek(start.toTopicPartition(), start.offset()));
     assigned.complete(null);
+  }
+
+  private void joinGroup() {
+    consumer.subscribe(topicNames, new RebalanceListener());
+    double intervalCount = ThreadLocalRandom.current().nextDouble(0.5, 1.5);
+    rejoinNanos = System.nanoTime() + (long) (intervalCount * workload.consumers().rejoinInterval().toNanos());
+  }
+
+  /** Leaves the group and joins it as a new member, which makes it rebalance. */
+  private void rejoinIfDue() {
+    if (workload.consumers().mode() == ConsumerMode.GROUP
+        && !workload.consumers().rejoinInterval().isZero()
+        && !isDraining
+        && System.nanoTime() - rejoinNanos >= 0) {
+      counters.countReason("GROUP REJOIN");
+      try {
+        consumer.unsubscribe();
+      } catch (KafkaException e) {
+        LOG.warn("Consumer {} failed to leave its group: {}", task.consumer(), e.toString());
+      }
+      joinGroup();
+    }
   }
 
   private void pollRecords() {
@@ -157,7 +185,30 @@ final class RecordConsumer implements Runnable {
     counters.deliveredRecords.add(deliveryCount);
   }
 
+  /** Partitions move between members, so only the group's offsets show that all were read. */
+  private boolean hasGroupReachedEnd() {
+    if (endOffsets == null) {
+      List<TopicPartition> partitions = new ArrayList<>();
+      for (Topic topic : workload.topics()) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+          partitions.add(new TopicPartition(topic.name(), index));
+        }
+      }
+      endOffsets = consumer.endOffsets(partitions, REQUEST_TIMEOUT);
+    }
+    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(endOffsets.keySet(), REQUEST_TIMEOUT);
+    return endOffsets.entrySet().stream()
+        .allMatch(
+            end -> {
+              OffsetAndMetadata offset = committed.get(end.getKey());
+              return offset != null && offset.offset() >= end.getValue();
+            });
+  }
+
   private boolean hasReachedEnd() {
+    if (workload.consumers().mode() == ConsumerMode.GROUP) {
+      return hasGroupReachedEnd();
+    }
     if (endOffsets == null) {
       endOffsets = consumer.endOffsets(consumer.assignment(), REQUEST_TIMEOUT);
     }
@@ -167,13 +218,10 @@ final class RecordConsumer implements Runnable {
 
   private final class RebalanceListener implements ConsumerRebalanceListener {
     @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-      endOffsets = null;
-    }
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      endOffsets = null;
       for (TopicPartition partition : partitions) {
         int topicIndex = topicNames.indexOf(partition.topic());
         history.accept(

@@ -99,7 +99,7 @@ public record Workload(
       int readerCount,
       int countPerReader,
       ConsumerMode mode,
-      Duration pollInterval,
+      Duration pollInterval, Duration rejoinInterval,
       Map<String, String> properties) {}
 
   /** How consumers get their partitions. */
@@ -285,6 +285,7 @@ public record Workload(
         settings.takeInt("consumers", 1, 1, 10_000),
         settings.takeChoice("consumer.mode", "assign", List.of(ConsumerMode.values())),
         settings.takeDuration("consumer.poll.interval", "0s"),
+        settings.takeDuration("consumer.rejoin.interval", "0s"),
         settings.takeProperties("consumer.property."));
   }
 }

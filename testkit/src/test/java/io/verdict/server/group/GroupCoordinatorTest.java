@@ -1,0 +1,152 @@
+package io.verdict.server.group;
+
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.verdict.server.group.GroupFixture.GROUP;
+import static io.verdict.server.group.GroupFixture.TOPIC;
+import io.verdict.server.group.GroupFixture.Member;
+
+class GroupCoordinatorTest {
+  private final GroupFixture fixture = new GroupFixture();
+
+  @Test
+  void createsOffsetsTopicOnFirstUseAndProtectsIt() {
+    assertThat(fixture.awaitResult(fixture.admin.listTopicsAsync())).containsExactly(TOPIC);
+
+    fixture.commitOffset(1);
+
+    assertThatThrownBy(() -> fixture.awaitResult(fixture.admin.deleteTopicAsync(OffsetsTopic.NAME))).hasMessageContaining("cannot be deleted or grown");
+    assertThatThrownBy(() -> fixture.awaitResult(fixture.admin.growTopicAsync(OffsetsTopic.NAME, 99))).hasMessageContaining("cannot be deleted or grown");
+  }
+
+  @Test
+  void keepsMembersThroughFailoverAndThenExpiresThem() {
+    Member member = fixture.joinGroup();
+    HeartbeatRequestData heartbeat = new HeartbeatRequestData().setGroupId(GROUP).setMemberId(member.memberId()).setGenerationId(member.generationId());
+    OffsetCommitRequestData commit = GroupFixture.createCommit(TOPIC, 7, "").setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
+
+    fixture.failOverCoordinator();
+    assertThat(fixture.commitOffset(commit)).isEqualTo(Errors.NONE);
+
+    // No request reaches the next coordinator before the session ends.
+    fixture.failOverCoordinator();
+    fixture.simulator.runFor(Duration.ofSeconds(12));
+    assertThat(fixture.callCoordinator(heartbeat, 4, HeartbeatResponseData::errorCode).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    assertThat(fixture.waitForStableOffset()).isEqualTo(7);
+  }
+
+  @Test
+  void answersNothingFromUncommittedOrStaleStateWhenIsolated() {
+    fixture.commitOffset(1);
+    int isolated = fixture.findCoordinator();
+    fixture.simulator.getNetwork().isolateHost(GroupFixture.getHost(isolated));
+
+    CompletableFuture<OffsetFetchResponseData> staleFetch = fixture.sendRequest(isolated, GroupFixture.createFetch(false), 7);
+    fixture.simulator.runFor(Duration.ofMillis(1));
+    CompletableFuture<OffsetCommitResponseData> commit = fixture.sendRequest(isolated, GroupFixture.createCommit(TOPIC, 2, ""), 9);
+    fixture.simulator.runFor(Duration.ofMillis(1));
+    CompletableFuture<DescribeGroupsResponseData> description = fixture.sendRequest(isolated, new DescribeGroupsRequestData().setGroups(List.of(GROUP)), 5);
+    fixture.waitForOtherCoordinator(isolated);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(1);
+    fixture.simulator.getNetwork().healLinks();
+
+    short expected = Errors.NOT_COORDINATOR.code();
+    assertThat(fixture.awaitResult(staleFetch).errorCode()).isEqualTo(expected);
+    assertThat(GroupFixture.getErrorCode(fixture.awaitResult(commit))).isEqualTo(expected);
+    assertThat(fixture.awaitResult(description).groups().get(0).errorCode()).isEqualTo(expected);
+  }
+
+  @Test
+  void deletesOffsetsOfDeletedTopic() {
+    fixture.commitOffset(1);
+    fixture.awaitResult(fixture.admin.deleteTopicAsync(TOPIC));
+
+    fixture.repeatUntil(fixture::waitForStableOffset, offset -> offset == -1);
+
+    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, ""))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void deletesOffsetsOfTopicThatWasDeletedDuringFailover() {
+    fixture.commitOffset(1);
+    fixture.getProcess(fixture.findCoordinator()).pause();
+    fixture.awaitResult(fixture.admin.deleteTopicAsync(TOPIC));
+    fixture.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void expiresOffsetsAfterRetentionButNotAfterClockStep() {
+    fixture.findCoordinator();
+    configureOffsetsTopic(Map.of("retention.ms", "10000"));
+    fixture.commitOffset(1);
+
+    fixture.getProcess(fixture.findCoordinator()).stepWallClock(Duration.ofDays(30));
+    fixture.simulator.runFor(Duration.ofSeconds(9));
+    fixture.commitOffset(2);
+    fixture.simulator.runFor(Duration.ofSeconds(9));
+    assertThat(fixture.waitForStableOffset()).isEqualTo(2);
+
+    fixture.simulator.runFor(Duration.ofSeconds(12));
+    assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void keepsOffsetWhoseSegmentWasDeleted() {
+    fixture.commitOffset(42);
+    configureOffsetsTopic(Map.of("segment.bytes", "20000", "retention.bytes", "20000"));
+    OffsetCommitRequestData other = GroupFixture.createCommit(TOPIC, 1, "x".repeat(4_000));
+    other.topics().get(0).partitions().get(0).setPartitionIndex(1);
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(fixture.commitOffset(other)).isEqualTo(Errors.NONE);
+      fixture.simulator.runFor(Duration.ofMillis(500));
+    }
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(fixture.getOffsetsPartition(nodeId).getLogStartOffset()).isGreaterThan(50);
+      fixture.getProcess(nodeId).losePower();
+      fixture.startNode(nodeId);
+      fixture.simulator.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(42);
+  }
+
+  @Test
+  void refusesOversizedInputAndKeepsServing() {
+    fixture.commitOffset(1);
+    JoinGroupRequestData join = new JoinGroupRequestData().setGroupId(GROUP).setSessionTimeoutMs(1);
+
+    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "x".repeat(4_097)))).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
+    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "").setGroupId("g".repeat(1_025)))).isEqualTo(Errors.INVALID_GROUP_ID);
+    assertThat(fixture.callCoordinator(join, 5, JoinGroupResponseData::errorCode).errorCode()).isEqualTo(Errors.INVALID_SESSION_TIMEOUT.code());
+    assertThat(fixture.callCoordinator(new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP), 1, ConsumerGroupHeartbeatResponseData::errorCode).errorMessage()).contains("memberId");
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(1);
+  }
+
+  private void configureOffsetsTopic(Map<String, String> configs) {
+    fixture.awaitResult(fixture.admin.configureTopicAsync(OffsetsTopic.NAME, configs, List.of()));
+    fixture.simulator.runFor(Duration.ofMillis(100));
+  }
+}

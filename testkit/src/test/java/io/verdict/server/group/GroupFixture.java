@@ -1,0 +1,318 @@
+package io.verdict.server.group;
+
+import org.apache.kafka.common.requests.AbstractResponse;
+import io.verdict.protocol.net.Address;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import java.nio.ByteBuffer;
+import io.verdict.protocol.metadata.ClusterDescription;
+import java.util.concurrent.CompletableFuture;
+import io.verdict.server.node.ComponentConfigs;
+import java.time.Duration;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import io.verdict.protocol.net.EventLoop;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import java.util.function.Function;
+import io.verdict.protocol.log.GroupIds;
+import java.util.HashMap;
+import java.io.IOException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import io.verdict.server.kafka.KafkaTransport;
+import java.util.List;
+import java.util.Map;
+import io.verdict.server.node.NodeConfig;
+import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.node.NodeLoop;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.server.broker.Partition;
+import java.util.function.Predicate;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import org.apache.kafka.common.requests.RequestUtils;
+import java.util.Set;
+import io.verdict.testkit.simulator.SimulatedDisk;
+import io.verdict.testkit.simulator.SimulatedKeyValueStores;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import io.verdict.testkit.simulator.Simulator;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import java.io.UncheckedIOException;
+import io.verdict.client.VerdictAdmin;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.server.node.Node;
+import io.verdict.server.node.NodeConfig.Role;
+import org.apache.kafka.common.requests.RequestHeader;
+
+/** One controller and three brokers in the simulator, with a raw Kafka client. */
+final class GroupFixture {
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final String GROUP = "group";
+  static final String TOPIC = "input";
+  private static final int NODE_COUNT = 4;
+  private static final Set<Errors> COORDINATOR_ERRORS =
+      Set.of(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+  final Simulator simulator = new Simulator(1);
+  final VerdictAdmin admin;
+  final EventLoop clientLoop;
+  private final SimulatedProcess[] processes = new SimulatedProcess[NODE_COUNT];
+  private final SimulatedDisk[] disks = new SimulatedDisk[NODE_COUNT];
+  private final Node[] nodes = new Node[NODE_COUNT];
+  private final SimulatedKeyValueStores stores = new SimulatedKeyValueStores(simulator.getRandom());
+
+  /** A member of a classic group. */
+  record Member(String memberId, int generationId) {
+    static final Member NONE = new Member("", -1);
+  }
+
+  /** A Kafka producer in one of its transactions. */
+  record KafkaTransaction(String transactionalId, long producerId, short epoch) {}
+
+  GroupFixture() {
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      disks[nodeId] = new SimulatedDisk(simulator);
+      startNode(nodeId);
+    }
+    clientLoop = simulator.startProcess("client", 1).getLoops().get(0);
+    admin = VerdictAdmin.open(createClientProperties(), clientLoop);
+    simulator.runFor(Duration.ofSeconds(5));
+    awaitResult(admin.createTopicAsync(TOPIC, 2, Map.of()));
+  }
+
+  static String getHost(int nodeId) {
+    return "node" + nodeId;
+  }
+
+  Map<String, Object> createClientProperties() {
+    return new HashMap<>(Map.of("bootstrap.servers", "node0:9092"));
+  }
+
+  SimulatedProcess getProcess(int nodeId) {
+    return processes[nodeId];
+  }
+
+  void startNode(int nodeId) {
+    SimulatedProcess process = simulator.startProcess(getHost(nodeId), 2);
+    processes[nodeId] = process;
+    process.attachDisk(disks[nodeId]);
+    Address address = new Address(getHost(nodeId), 9092);
+    NodeConfig config =
+        new NodeConfig(
+            nodeId,
+            Set.of(nodeId == 0 ? Role.CONTROLLER : Role.BROKER),
+            List.of(new ClusterDescription.Controller(0, new Address(getHost(0), 9092))),
+            address, address, null, 2);
+    NodeEnvironment environment = new NodeEnvironment(process, disks[nodeId], process, stores, simulator.getRandom(), () -> 0);
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    process.getLoops().get(0).execute(
+        () -> {
+          try {
+            started.complete(Node.startNode(config, ComponentConfigs.DEFAULT, environment));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    nodes[nodeId] = awaitResult(started);
+  }
+
+  /** Kills the group's coordinator, waits for its successor, and restarts it. */
+  void failOverCoordinator() {
+    int previous = findCoordinator();
+    processes[previous].losePower();
+    waitForOtherCoordinator(previous);
+    startNode(previous);
+    awaitResult(nodes[previous].getServingLoops());
+  }
+
+  void waitForOtherCoordinator(int previous) {
+    repeatUntil(this::findCoordinator, nodeId -> nodeId != previous);
+  }
+
+  Partition getOffsetsPartition(int nodeId) {
+    List<NodeLoop> loops = nodes[nodeId].getServingLoops().join();
+    int groupId = OffsetsTopic.findPartition(loops.get(0).context().cluster().getMetadata(), GROUP);
+    return loops.get(GroupIds.getLoopIndex(groupId, loops.size())).broker().getPartition(groupId);
+  }
+
+  <T> T awaitResult(CompletableFuture<T> future) {
+    simulator.runUntil(future::isDone, TIMEOUT);
+    return future.join();
+  }
+
+  <T> T repeatUntil(Supplier<T> action, Predicate<T> condition) {
+    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    T result = action.get();
+    while (!condition.test(result)) {
+      assertThat(simulator.getNowNanos()).as("time with result %s", result).isLessThan(deadlineNanos);
+      simulator.runFor(Duration.ofMillis(50));
+      result = action.get();
+    }
+    return result;
+  }
+
+  /** Sends a request on a new connection, which faults of the simulated network do not affect. */
+  @SuppressWarnings("unchecked")
+  <T extends ApiMessage> CompletableFuture<T> sendRequest(int nodeId, ApiMessage data, int version) {
+    ApiKeys apiKey = ApiKeys.forId(data.apiKey());
+    RequestHeader header = new RequestHeader(apiKey, (short) version, "test", 1);
+    ByteBuffer frame = RequestUtils.serialize(header.data(), header.headerVersion(), data, (short) version);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    KafkaTransport transport =
+        new KafkaTransport() {
+          @Override
+          public void sendResponse(ByteBuffer response) {
+            result.complete((T) AbstractResponse.parseResponse(response, header).data());
+          }
+
+          @Override
+          public boolean isWritable() {
+            return true;
+          }
+
+          @Override
+          public void setReadEnabled(boolean enabled) {}
+
+          @Override
+          public void close() {
+            result.completeExceptionally(new IOException("The broker closed the connection"));
+          }
+
+          @Override
+          public String getClientHost() {
+            return "127.0.0.1";
+          }
+        };
+    processes[nodeId].getLoops().get(0).execute(() -> nodes[nodeId].getKafkaNode().openConnection(0, transport).receiveRequest(frame));
+    return result;
+  }
+
+  <T extends ApiMessage> T exchangeRequest(int nodeId, ApiMessage data, int version) {
+    return awaitResult(this.<T>sendRequest(nodeId, data, version));
+  }
+
+  /** Retries while the coordinator is moving or loading, as a client does. */
+  <T extends ApiMessage> T callCoordinator(ApiMessage data, int version, Function<T, Short> errorCode) {
+    return repeatUntil(
+        () -> this.<T>exchangeRequest(findCoordinator(), data, version),
+        response -> !COORDINATOR_ERRORS.contains(Errors.forCode(errorCode.apply(response))));
+  }
+
+  int findCoordinator() {
+    return repeatUntil(
+        () -> this.<FindCoordinatorResponseData>exchangeRequest(0, new FindCoordinatorRequestData().setKey(GROUP), 3).nodeId(),
+        nodeId -> nodeId >= 0 && processes[nodeId].isAlive());
+  }
+
+  /** Joins as the only member, which requires that earlier members have left or expired. */
+  Member joinGroup() {
+    JoinGroupRequestData join =
+        new JoinGroupRequestData().setGroupId(GROUP).setProtocolType("test").setSessionTimeoutMs(10_000).setRebalanceTimeoutMs(1_000);
+    join.protocols().add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[0]));
+    JoinGroupResponseData joined = callCoordinator(join, 3, JoinGroupResponseData::errorCode);
+    assertThat(joined.members()).hasSize(1);
+    SyncGroupRequestData sync = new SyncGroupRequestData().setGroupId(GROUP).setMemberId(joined.memberId()).setGenerationId(joined.generationId());
+    assertThat(callCoordinator(sync, 3, SyncGroupResponseData::errorCode).errorCode()).isZero();
+    return new Member(joined.memberId(), joined.generationId());
+  }
+
+  static OffsetCommitRequestData createCommit(String topic, long offset, String metadata) {
+    OffsetCommitRequestPartition partition = new OffsetCommitRequestPartition().setCommittedOffset(offset).setCommittedMetadata(metadata);
+    return new OffsetCommitRequestData()
+        .setGroupId(GROUP)
+        .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(partition))));
+  }
+
+  static short getErrorCode(OffsetCommitResponseData response) {
+    return response.topics().get(0).partitions().get(0).errorCode();
+  }
+
+  Errors commitOffset(OffsetCommitRequestData request) {
+    return Errors.forCode(getErrorCode(callCoordinator(request, 9, GroupFixture::getErrorCode)));
+  }
+
+  void commitOffset(long offset) {
+    assertThat(commitOffset(createCommit(TOPIC, offset, ""))).isEqualTo(Errors.NONE);
+  }
+
+  static OffsetFetchRequestData createFetch(boolean requireStable) {
+    return new OffsetFetchRequestData()
+        .setGroupId(GROUP)
+        .setRequireStable(requireStable)
+        .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
+  }
+
+  OffsetFetchResponsePartition fetchOffset(boolean requireStable) {
+    return callCoordinator(createFetch(requireStable), 7, OffsetFetchResponseData::errorCode).topics().get(0).partitions().get(0);
+  }
+
+  long waitForStableOffset() {
+    return repeatUntil(() -> fetchOffset(true), offset -> offset.errorCode() == 0).committedOffset();
+  }
+
+  KafkaTransaction openKafkaProducer(String transactionalId, int timeoutMillis) {
+    InitProducerIdResponseData response =
+        callCoordinator(
+            new InitProducerIdRequestData().setTransactionalId(transactionalId).setTransactionTimeoutMs(timeoutMillis),
+            5,
+            InitProducerIdResponseData::errorCode);
+    assertThat(response.errorCode()).isZero();
+    return new KafkaTransaction(transactionalId, response.producerId(), response.producerEpoch());
+  }
+
+  static TxnOffsetCommitRequestData createCommit(KafkaTransaction transaction, Member member, long offset) {
+    TxnOffsetCommitRequestPartition partition = new TxnOffsetCommitRequestPartition().setCommittedOffset(offset);
+    return new TxnOffsetCommitRequestData()
+        .setGroupId(GROUP)
+        .setTransactionalId(transaction.transactionalId())
+        .setProducerId(transaction.producerId())
+        .setProducerEpoch(transaction.epoch())
+        .setMemberId(member.memberId())
+        .setGenerationIdOrMemberEpoch(member.generationId())
+        .setTopics(List.of(new TxnOffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(partition))));
+  }
+
+  static short getTransactionalErrorCode(TxnOffsetCommitResponseData response) {
+    return response.topics().get(0).partitions().get(0).errorCode();
+  }
+
+  Errors sendOffset(KafkaTransaction transaction, Member member, long offset) {
+    return Errors.forCode(getTransactionalErrorCode(callCoordinator(createCommit(transaction, member, offset), 5, GroupFixture::getTransactionalErrorCode)));
+  }
+
+  /** Returns the producer's next transaction. */
+  KafkaTransaction endTransaction(KafkaTransaction transaction, boolean commit) {
+    EndTxnResponseData response =
+        callCoordinator(
+            new EndTxnRequestData().setTransactionalId(transaction.transactionalId()).setProducerId(transaction.producerId()).setProducerEpoch(transaction.epoch()).setCommitted(commit),
+            5,
+            EndTxnResponseData::errorCode);
+    assertThat(response.errorCode()).isZero();
+    return new KafkaTransaction(transaction.transactionalId(), response.producerId(), response.producerEpoch());
+  }
+
+  /** While set, no partition receives an outcome; inquiries are repeated afterwards. */
+  void withholdOutcomes(boolean isWithheld) {
+    simulator.getNetwork().setInterceptor((source, target, message) -> isWithheld && message instanceof PushOutcome ? SimulatedNetwork.Interceptor.DROP : 0);
+  }
+}

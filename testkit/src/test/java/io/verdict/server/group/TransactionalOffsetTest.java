@@ -1,0 +1,198 @@
+package io.verdict.server.group;
+
+import io.verdict.client.Aborted;
+import io.verdict.client.Committed;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.Optional;
+import io.verdict.client.Outcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.TopicPartition;
+import io.verdict.client.Transaction;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.verdict.client.VerdictProducer;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.verdict.server.group.GroupFixture.GROUP;
+import static io.verdict.server.group.GroupFixture.TOPIC;
+import io.verdict.server.group.GroupFixture.KafkaTransaction;
+import io.verdict.server.group.GroupFixture.Member;
+
+class TransactionalOffsetTest {
+  private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
+
+  private final GroupFixture fixture = new GroupFixture();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPendingOffsetUnstableThroughFailoverUntilItsOutcome(boolean commit) {
+    fixture.commitOffset(5);
+    KafkaTransaction transaction = writeOffset(openProducer(), 10);
+    assertThat(fixture.fetchOffset(true).errorCode()).isEqualTo(UNSTABLE);
+    assertThat(fixture.fetchOffset(false).committedOffset()).isEqualTo(5);
+
+    fixture.failOverCoordinator();
+    assertThat(fixture.fetchOffset(true).errorCode()).isEqualTo(UNSTABLE);
+    fixture.endTransaction(transaction, commit);
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(commit ? 10 : 5);
+    fixture.failOverCoordinator();
+    assertThat(fixture.waitForStableOffset()).isEqualTo(commit ? 10 : 5);
+  }
+
+  /** The new member must not resume from the offset before the committed transaction. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withholdsOffsetWhenMarkerLagsAndGroupRebalances(boolean failOver) {
+    fixture.commitOffset(5);
+    Member first = fixture.joinGroup();
+    KafkaTransaction transaction = openProducer();
+    assertThat(fixture.sendOffset(transaction, first, 10)).isEqualTo(Errors.NONE);
+    fixture.withholdOutcomes(true);
+    KafkaTransaction next = fixture.endTransaction(transaction, /* commit= */ true);
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
+
+    Member second = fixture.joinGroup();
+
+    assertThat(second.generationId()).isGreaterThan(first.generationId());
+    assertThat(fixture.fetchOffset(true).errorCode()).isEqualTo(UNSTABLE);
+    fixture.withholdOutcomes(false);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(10);
+    assertThat(fixture.sendOffset(next, first, 20)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(fixture.sendOffset(next, new Member(second.memberId(), first.generationId()), 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void refusesDelayedRequestOfEndedTransaction(boolean commit, boolean failOver) {
+    KafkaTransaction first = writeOffset(openProducer(), 10);
+    fixture.endTransaction(writeOffset(fixture.endTransaction(first, commit), 20), true);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+    if (failOver) {
+      fixture.simulator.runFor(Duration.ofSeconds(1));
+      fixture.failOverCoordinator();
+    }
+
+    assertThat(fixture.sendOffset(first, Member.NONE, 10)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresRepeatedRequestOfCommittedTransactionWhoseMarkerLags(boolean failOver) {
+    KafkaTransaction first = writeOffset(openProducer(), 10);
+    fixture.withholdOutcomes(true);
+    fixture.endTransaction(writeOffset(fixture.endTransaction(first, true), 20), true);
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
+
+    assertThat(fixture.sendOffset(first, Member.NONE, 10)).isEqualTo(Errors.NONE);
+
+    fixture.withholdOutcomes(false);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void refusesDelayedRequestThatItsTransactionHasReplaced() {
+    KafkaTransaction transaction = writeOffset(writeOffset(openProducer(), 10), 20);
+
+    assertThat(fixture.sendOffset(transaction, Member.NONE, 10)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+
+    fixture.endTransaction(transaction, true);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void abortsOffsetsAfterTimeoutAndAfterFencing() {
+    fixture.commitOffset(5);
+    writeOffset(fixture.openKafkaProducer("slow", 2_000), 10);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(5);
+
+    KafkaTransaction fenced = writeOffset(openProducer(), 20);
+    openProducer();
+    assertThat(fixture.waitForStableOffset()).isEqualTo(5);
+    assertThat(fixture.sendOffset(fenced, Member.NONE, 30)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+    assertThat(fixture.sendOffset(new KafkaTransaction("id", Long.MAX_VALUE, (short) 0), Member.NONE, 40)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+  }
+
+  @Test
+  void commitsNativeOffsetsBeforeTheOffsetsTopicExistsAndThroughFailover() {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    assertThat(fixture.awaitResult(commitNatively(producer, TOPIC, Member.NONE, 10))).isInstanceOf(Committed.class);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(10);
+
+    fixture.getProcess(fixture.findCoordinator()).kill();
+
+    assertThat(fixture.awaitResult(commitNatively(producer, TOPIC, Member.NONE, 20))).isInstanceOf(Committed.class);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void abortsNativeTransactionWhoseOffsetsAreRefused() {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Member first = fixture.joinGroup();
+    Member second = fixture.joinGroup();
+
+    assertAborted(commitNatively(producer, TOPIC, first, 10), "UNKNOWN_MEMBER_ID");
+    assertAborted(commitNatively(producer, "missing", second, 10), "UNKNOWN_TOPIC_OR_PARTITION");
+    CompletableFuture<Outcome> undecided = commitNatively(producer, TOPIC, second, 20);
+    assertAborted(commitNatively(producer, TOPIC, second, 30), "no outcome yet");
+
+    assertThat(fixture.awaitResult(undecided)).isInstanceOf(Committed.class);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void abortsNativeTransactionAfterInvalidOffsets() {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Transaction transaction = producer.beginTransaction();
+    var offsets = Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1, "x".repeat(5 << 20)));
+
+    assertThatThrownBy(() -> producer.sendOffsetsToTransaction(transaction, offsets, createMetadata(Member.NONE)))
+        .isInstanceOf(IllegalArgumentException.class);
+
+    assertAborted(producer.commitTransactionAsync(transaction), "the limit is");
+  }
+
+  private KafkaTransaction openProducer() {
+    return fixture.openKafkaProducer("id", 600_000);
+  }
+
+  private KafkaTransaction writeOffset(KafkaTransaction transaction, long offset) {
+    assertThat(fixture.sendOffset(transaction, Member.NONE, offset)).isEqualTo(Errors.NONE);
+    return transaction;
+  }
+
+  private VerdictProducer<String, String> openNativeProducer() {
+    return fixture.awaitResult(VerdictProducer.openAsync(fixture.createClientProperties(), new StringSerializer(), new StringSerializer(), fixture.clientLoop));
+  }
+
+  private static CompletableFuture<Outcome> commitNatively(VerdictProducer<String, String> producer, String topic, Member member, long offset) {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, new ProducerRecord<>(TOPIC, 1, null, "output"));
+    producer.sendOffsetsToTransaction(transaction, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)), createMetadata(member));
+    return producer.commitTransactionAsync(transaction);
+  }
+
+  @SuppressWarnings("removal") // Only a running consumer offers another way to obtain it.
+  private static ConsumerGroupMetadata createMetadata(Member member) {
+    return new ConsumerGroupMetadata(GROUP, member.generationId(), member.memberId(), Optional.empty());
+  }
+
+  private void assertAborted(CompletableFuture<Outcome> outcome, String expectedDetail) {
+    assertThat(fixture.awaitResult(outcome)).isInstanceOfSatisfying(Aborted.class, aborted -> assertThat(aborted.detail()).contains(expectedDetail));
+  }
+}
