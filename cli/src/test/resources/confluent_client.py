@@ -35,6 +35,29 @@ def consume_to_end(servers, topic, isolation_level, offset, fetch_bytes):
     consumer.close()
 
 
+def consume_in_group(servers, topic, group_id, isolation_level, fetch_bytes, protocol):
+    """Consumes until the group's committed offset is the end offset."""
+    consumer = Consumer({
+        "bootstrap.servers": servers,
+        "group.id": group_id,
+        "group.protocol": protocol,
+        "auto.commit.interval.ms": 100,
+        "fetch.wait.max.ms": 50,
+        "isolation.level": isolation_level,
+        "max.partition.fetch.bytes": int(fetch_bytes),
+    })
+    consumer.subscribe([topic])
+    partition = TopicPartition(topic, 0)
+    _, end_offset = consumer.get_watermark_offsets(partition, TIMEOUT_SECONDS)
+    while consumer.committed([partition], TIMEOUT_SECONDS)[0].offset != end_offset:
+        message = consumer.poll(0.1)
+        if message is not None and message.error() is not None:
+            raise KafkaException(message.error())
+        if message is not None:
+            print(message.value().decode())
+    consumer.close()
+
+
 def produce_value(servers, topic, codec, value):
     producer = Producer(
         {"bootstrap.servers": servers, "enable.idempotence": True, "compression.type": codec})
@@ -53,5 +76,10 @@ def init_transactions(servers, transactional_id):
         print(f"fatal={failure.args[0].fatal()} {failure.args[0].str()}")
 
 
-COMMANDS = {"consume": consume_to_end, "produce": produce_value, "init": init_transactions}
+COMMANDS = {
+    "consume": consume_to_end,
+    "group": consume_in_group,
+    "produce": produce_value,
+    "init": init_transactions,
+}
 COMMANDS[sys.argv[1]](*sys.argv[2:])

@@ -1,5 +1,8 @@
 package io.verdict.cli;
 
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.cli.TestCluster.CommandResult;
@@ -9,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** librdkafka, Kafka's tools and the Java client 3.9, which .ci/install-kafka-clients installs. */
+/** The third-party clients and tools that .ci/install-kafka-clients installs. */
 @EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
 class ExternalClientsIT {
   static final String DIRECTORY_VARIABLE = "VERDICT_KAFKA_CLIENTS";
@@ -73,6 +77,54 @@ class ExternalClientsIT {
                     "",
                     console.formatted(offset, isolationLevel, fetchBytes))))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "kcat, read_committed, 0, 1048576",
+    "kcat, read_uncommitted, 3, 1",
+    "confluent-classic, read_committed, 7, 1",
+    "confluent-classic, read_uncommitted, 11, 1048576",
+    "confluent-consumer, read_committed, 0, 200",
+    "confluent-consumer, read_uncommitted, 3, 1",
+    "kafkajs, read_committed, 0, 1048576",
+    "kafkajs, read_committed, 11, 200",
+    "kafkajs, read_uncommitted, 3, 1",
+    "spring, read_committed, 0, 1",
+    "spring, read_uncommitted, 7, 1048576",
+    "java-3, read_committed, 11, 1",
+    "java-3, read_uncommitted, 0, 200"
+  })
+  void reachesZeroLagInGroup(String client, String isolationLevel, int offset, String fetchBytes) throws Exception {
+    String groupId = client + "-" + isolationLevel + "-" + offset;
+    TopicPartition partition = new TopicPartition("history", 0);
+    try (Admin admin = Admin.create(cluster.createClientProperties())) {
+      admin.alterConsumerGroupOffsets(groupId, Map.of(partition, new OffsetAndMetadata(offset))).all().get();
+
+      assertThat(getLines(consumeInGroup(client, groupId, isolationLevel, fetchBytes)))
+          .isEqualTo(StockClients.getCommittedValues(OUTCOMES, offset));
+
+      assertThat(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().get(partition).offset())
+          .isEqualTo(OUTCOMES.length());
+    }
+  }
+
+  @Test
+  void managesGroupWithKafkaTools() throws Exception {
+    String tool = "consumer.group.ConsumerGroupCommand";
+    assertThat(
+            runTool(
+                "consumer.ConsoleConsumer",
+                "--topic history --from-beginning --group tools --max-messages 2 --command-property group.protocol=consumer"))
+        .containsExactly("2", "4");
+    assertThat(runTool(tool, "--list")).contains("tools");
+    assertThat(runTool(tool, "--describe --group tools")).anyMatch(line -> line.matches("tools +history +0 +5 +13 +8 .*"));
+
+    runTool(tool, "--reset-offsets --group tools --topic history --to-latest --execute");
+    assertThat(runTool(tool, "--describe --group tools")).anyMatch(line -> line.matches("tools +history +0 +13 +13 +0 .*"));
+
+    runTool(tool, "--delete --group tools");
+    assertThat(runTool(tool, "--list")).doesNotContain("tools");
   }
 
   @ParameterizedTest
@@ -143,6 +195,37 @@ class ExternalClientsIT {
     assertThat(runTool("TransactionsCommand", "find-hanging --topic history")).hasSize(1);
     runTool("TopicCommand", "--delete --topic tools");
     assertThat(runTool("TopicCommand", "--list")).contains("history").doesNotContain("tools");
+  }
+
+  private static CommandResult consumeInGroup(String client, String groupId, String isolationLevel, String fetchBytes) throws Exception {
+    String arguments = String.join(" ", servers, "history", groupId, isolationLevel, fetchBytes);
+    return switch (client) {
+      case "kcat" ->
+          runKcat("", "-e -q -X isolation.level=%s -X fetch.message.max.bytes=%s -G %s history".formatted(isolationLevel, fetchBytes, groupId));
+      case "confluent-classic", "confluent-consumer" ->
+          runPython("group", "history", groupId, isolationLevel, fetchBytes, client.split("-", -1)[1]);
+      case "kafkajs" -> runScript(List.of("node"), "/kafkajs_consumer.js", arguments);
+      case "spring" ->
+          runScript(
+              List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(), "-cp", System.getenv(DIRECTORY_VARIABLE) + "/spring/*"),
+              "/SpringConsumer.java",
+              arguments);
+      case "java-3" ->
+          runTool(
+              OLD_KAFKA,
+              "consumer.ConsoleConsumer",
+              "",
+              "--topic history --group %s --isolation-level %s --consumer-property max.partition.fetch.bytes=%s --timeout-ms 10000"
+                  .formatted(groupId, isolationLevel, fetchBytes));
+      default -> throw new IllegalArgumentException("Unknown client " + client);
+    };
+  }
+
+  private static CommandResult runScript(List<String> interpreter, String resource, String arguments) throws Exception {
+    List<String> words = new ArrayList<>(interpreter);
+    words.add(Path.of(ExternalClientsIT.class.getResource(resource).toURI()).toString());
+    words.addAll(List.of(arguments.split(" ")));
+    return runCommand("", words);
   }
 
   private static CommandResult runKcat(String input, String arguments) throws Exception {

@@ -3,6 +3,7 @@ package io.verdict.server.group;
 import com.google.common.collect.Sets;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.server.kafka.KafkaTypes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Top
   record Topic(String name, Uuid id, int partitionCount) implements TopicMetadata {
     @Override
     public List<String> partitionRacks(int partitionIndex) {
-      return List.of();
+      return new ArrayList<>(); // The caller sorts it.
     }
   }
 

@@ -125,7 +125,7 @@ class TransactionalOffsetTest {
     openProducer();
     assertThat(fixture.waitForStableOffset()).isEqualTo(5);
     assertThat(fixture.sendOffset(fenced, Member.NONE, 30)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
-    assertThat(fixture.sendOffset(new KafkaTransaction("id", Long.MAX_VALUE, (short) 0), Member.NONE, 40)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(fixture.sendOffset(new KafkaTransaction("id", 1L << 50, (short) 0), Member.NONE, 40)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
   }
 
   @Test
