@@ -16,7 +16,11 @@ async function consumeToEnd(servers, topic, groupId, isolationLevel, fetchBytes)
   await admin.connect();
   await consumer.connect();
   await consumer.subscribe({ topics: [topic] });
-  await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) });
+  await consumer.run({
+    // Without a threshold, kafkajs commits a position after a control batch only with a later record.
+    autoCommitThreshold: 1,
+    eachMessage: async ({ message }) => console.log(message.value.toString()),
+  });
   const [end] = await admin.fetchTopicOffsets(topic);
   while ((await admin.fetchOffsets({ groupId, topics: [topic] }))[0].partitions[0].offset !== end.high) {
     await setTimeout(100);

@@ -1,35 +1,35 @@
 package io.verdict.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.Callable;
-import org.apache.kafka.clients.admin.ConsumerGroupDescription;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.common.errors.GroupNotEmptyException;
-import org.apache.kafka.common.GroupType;
-import java.util.HashMap;
-import java.io.IOException;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.Set;
-import org.apache.kafka.clients.consumer.SubscriptionPattern;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's Java consumer and admin client, with both group protocols. */
 class ConsumerGroupIT {
@@ -59,17 +59,33 @@ class ConsumerGroupIT {
     "consumer, read_committed, 11, 1",
     "consumer, read_uncommitted, 1, 200"
   })
-  void reachesZeroLagWhenLogEndsWithAbortedRecords(String protocol, String isolationLevel, int offset, int fetchBytes) throws Exception {
+  void reachesZeroLagWhenLogEndsWithAbortedRecords(
+      String protocol, String isolationLevel, int offset, int fetchBytes) throws Exception {
     String outcomes = "aacacccaaacaa";
     String name = protocol + "-" + isolationLevel;
     TopicPartition partition = clients.createHistory(name, outcomes);
-    admin.alterConsumerGroupOffsets(name, Map.of(partition, new OffsetAndMetadata(offset))).all().get();
+    admin
+        .alterConsumerGroupOffsets(name, Map.of(partition, new OffsetAndMetadata(offset)))
+        .all()
+        .get();
     List<String> values = new ArrayList<>();
 
     try (KafkaConsumer<String, String> consumer =
-        openConsumer(name, protocol, Map.of("isolation.level", isolationLevel, "max.partition.fetch.bytes", fetchBytes, "auto.commit.interval.ms", 100))) {
+        openConsumer(
+            name,
+            protocol,
+            Map.of(
+                "isolation.level",
+                isolationLevel,
+                "max.partition.fetch.bytes",
+                fetchBytes,
+                "auto.commit.interval.ms",
+                100))) {
       consumer.subscribe(List.of(name));
-      pollUntil(List.of(consumer), values, () -> getCommittedOffsets(name).get(partition).offset() == outcomes.length());
+      pollUntil(
+          List.of(consumer),
+          values,
+          () -> getCommittedOffsets(name).get(partition).offset() == outcomes.length());
     }
 
     assertThat(values).isEqualTo(StockClients.getCommittedValues(outcomes, offset));
@@ -81,7 +97,8 @@ class ConsumerGroupIT {
     String name = "rebalance-" + protocol;
     List<TopicPartition> partitions = clients.createTopic(name, 4);
     List<String> values = new ArrayList<>();
-    Map<String, Object> settings = Map.of("auto.offset.reset", "earliest", "enable.auto.commit", false);
+    Map<String, Object> settings =
+        Map.of("auto.offset.reset", "earliest", "enable.auto.commit", false);
     try (KafkaConsumer<String, String> first = openConsumer(name, protocol, settings)) {
       first.subscribe(List.of(name));
       sendValues(partitions, "before");
@@ -92,13 +109,18 @@ class ConsumerGroupIT {
       coordinator.killProcess();
       try (KafkaConsumer<String, String> second = openConsumer(name, protocol, settings)) {
         second.subscribe(List.of(name));
-        pollUntil(List.of(first, second), values, () -> first.assignment().size() == 2 && second.assignment().size() == 2);
+        pollUntil(
+            List.of(first, second),
+            values,
+            () -> first.assignment().size() == 2 && second.assignment().size() == 2);
         sendValues(partitions, "after");
         pollUntil(List.of(first, second), values, () -> values.size() >= 8);
         second.commitSync();
         assertThat(describeGroup(name).members()).hasSize(2);
         assertThat(admin.deleteConsumerGroups(List.of(name)).all())
-            .failsWithin(StockClients.TIMEOUT).withThrowableThat().withCauseInstanceOf(GroupNotEmptyException.class);
+            .failsWithin(StockClients.TIMEOUT)
+            .withThrowableThat()
+            .withCauseInstanceOf(GroupNotEmptyException.class);
       } finally {
         coordinator.startProcess();
       }
@@ -107,7 +129,9 @@ class ConsumerGroupIT {
     }
 
     assertThat(values).hasSize(8).doesNotHaveDuplicates();
-    assertThat(getCommittedOffsets(name).values()).extracting(OffsetAndMetadata::offset).containsExactly(2L, 2L, 2L, 2L);
+    assertThat(getCommittedOffsets(name).values())
+        .extracting(OffsetAndMetadata::offset)
+        .containsExactly(2L, 2L, 2L, 2L);
     assertThat(describeGroup(name).type()).isEqualTo(GroupType.parse(protocol));
     assertThat(listGroups()).contains(name);
     admin.deleteConsumerGroupOffsets(name, Set.of(partitions.get(0))).all().get();
@@ -121,7 +145,8 @@ class ConsumerGroupIT {
   void assignsNewPartitionsOfTopicsThatMatchPattern() throws Exception {
     clients.createTopic("pattern-1", 1);
     clients.createTopic("other", 1);
-    try (KafkaConsumer<String, String> consumer = openConsumer("pattern", "consumer", Map.of("auto.offset.reset", "earliest"))) {
+    try (KafkaConsumer<String, String> consumer =
+        openConsumer("pattern", "consumer", Map.of("auto.offset.reset", "earliest"))) {
       consumer.subscribe(new SubscriptionPattern("pattern-.*"));
       pollUntil(List.of(consumer), new ArrayList<>(), () -> !consumer.assignment().isEmpty());
 
@@ -132,7 +157,8 @@ class ConsumerGroupIT {
     }
   }
 
-  private static KafkaConsumer<String, String> openConsumer(String groupId, String protocol, Map<String, Object> settings) {
+  private static KafkaConsumer<String, String> openConsumer(
+      String groupId, String protocol, Map<String, Object> settings) {
     Map<String, Object> properties = new HashMap<>(settings);
     properties.put("group.id", groupId);
     properties.put("group.protocol", protocol);
@@ -142,13 +168,21 @@ class ConsumerGroupIT {
   private static void sendValues(List<TopicPartition> partitions, String prefix) {
     try (KafkaProducer<String, String> producer = clients.openProducer(Map.of())) {
       for (TopicPartition partition : partitions) {
-        producer.send(new ProducerRecord<>(partition.topic(), partition.partition(), null, prefix + partition));
+        producer.send(
+            new ProducerRecord<>(
+                partition.topic(), partition.partition(), null, prefix + partition));
       }
     }
   }
 
-  private static void pollUntil(List<KafkaConsumer<String, String>> consumers, List<String> values, Callable<Boolean> condition) {
-    await().atMost(StockClients.TIMEOUT).pollInSameThread().pollInterval(Duration.ofMillis(1))
+  private static void pollUntil(
+      List<KafkaConsumer<String, String>> consumers,
+      List<String> values,
+      Callable<Boolean> condition) {
+    await()
+        .atMost(StockClients.TIMEOUT)
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
         .until(
             () -> {
               for (KafkaConsumer<String, String> consumer : consumers) {
@@ -160,7 +194,8 @@ class ConsumerGroupIT {
             });
   }
 
-  private static Map<TopicPartition, OffsetAndMetadata> getCommittedOffsets(String groupId) throws Exception {
+  private static Map<TopicPartition, OffsetAndMetadata> getCommittedOffsets(String groupId)
+      throws Exception {
     return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get();
   }
 

@@ -1,28 +1,27 @@
 package io.verdict.cli;
 
-import java.util.ArrayList;
 import io.verdict.client.Committed;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import java.time.Duration;
-import java.util.HashMap;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import io.verdict.client.Outcome;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import io.verdict.client.RefusedException;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.TopicPartition;
 import io.verdict.client.Transaction;
 import io.verdict.client.TransactionAbortedException;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
-
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * The worker process of {@link ExactlyOnceIT}. After any failure it starts again from the group's
@@ -43,12 +42,21 @@ final class CopyWorker {
   /** Commits the output of {@code input} together with its offsets, or throws. */
   @FunctionalInterface
   private interface Committer {
-    void commitOutput(List<ProducerRecord<String, String>> output, Map<TopicPartition, OffsetAndMetadata> offsets) throws InterruptedException;
+    void commitOutput(
+        List<ProducerRecord<String, String>> output, Map<TopicPartition, OffsetAndMetadata> offsets)
+        throws InterruptedException;
   }
 
   private CopyWorker(String servers, String protocol, String kind) {
     this.kind = kind;
-    producerProperties = Map.of("bootstrap.servers", servers, "transactional.id", kind, "transaction.timeout.ms", 10_000);
+    producerProperties =
+        Map.of(
+            "bootstrap.servers",
+            servers,
+            "transactional.id",
+            kind,
+            "transaction.timeout.ms",
+            10_000);
     Map<String, Object> properties = new HashMap<>();
     properties.put("bootstrap.servers", servers);
     properties.put("group.id", GROUP);
@@ -65,7 +73,11 @@ final class CopyWorker {
 
   /** Takes the bootstrap servers, the group protocol, and "kafka" or "native". */
   public static void main(String[] arguments) throws InterruptedException {
-    ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> Runtime.getRuntime().halt(1));
+    ProcessHandle.current()
+        .parent()
+        .orElseThrow()
+        .onExit()
+        .thenRun(() -> Runtime.getRuntime().halt(1));
     CopyWorker worker = new CopyWorker(arguments[0], arguments[1], arguments[2]);
     while (true) {
       try {
@@ -75,7 +87,11 @@ final class CopyWorker {
         } else {
           worker.runKafkaProducer();
         }
-      } catch (KafkaException | VerdictException | RefusedException | TransactionAbortedException | IllegalStateException failure) {
+      } catch (KafkaException
+          | VerdictException
+          | RefusedException
+          | TransactionAbortedException
+          | IllegalStateException failure) {
         failure.printStackTrace();
         worker.consumer.unsubscribe();
       }
@@ -83,7 +99,8 @@ final class CopyWorker {
   }
 
   private void runKafkaProducer() throws InterruptedException {
-    try (KafkaProducer<String, String> producer = new KafkaProducer<>(producerProperties, new StringSerializer(), new StringSerializer())) {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(producerProperties, new StringSerializer(), new StringSerializer())) {
       producer.initTransactions();
       copyRecords(
           (output, offsets) -> {
@@ -97,7 +114,8 @@ final class CopyWorker {
   }
 
   private void runNativeProducer() throws InterruptedException {
-    try (VerdictProducer<String, String> producer = VerdictProducer.open(producerProperties, new StringSerializer(), new StringSerializer())) {
+    try (VerdictProducer<String, String> producer =
+        VerdictProducer.open(producerProperties, new StringSerializer(), new StringSerializer())) {
       copyRecords(
           (output, offsets) -> {
             Transaction transaction = producer.beginTransaction();

@@ -1,28 +1,28 @@
 package io.verdict.cli;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consume-transform-produce copies each record once while brokers and workers are killed. */
 class ExactlyOnceIT {
@@ -39,11 +39,13 @@ class ExactlyOnceIT {
       StockClients clients = new StockClients(cluster);
       clients.createTopic(CopyWorker.INPUT_TOPIC, PARTITION_COUNT);
       List<TopicPartition> outputs = clients.createTopic(CopyWorker.OUTPUT_TOPIC, PARTITION_COUNT);
-      List<String> expected = IntStream.range(0, ROUND_COUNT * RECORDS_PER_ROUND).mapToObj(String::valueOf).toList();
+      List<String> expected =
+          IntStream.range(0, ROUND_COUNT * RECORDS_PER_ROUND).mapToObj(String::valueOf).toList();
       List<String> copied = new ArrayList<>();
       Process[] workers = new Process[2];
       try (KafkaProducer<String, String> producer = clients.openProducer(Map.of());
-          KafkaConsumer<String, String> reader = clients.openConsumer(Map.of("auto.offset.reset", "earliest"))) {
+          KafkaConsumer<String, String> reader =
+              clients.openConsumer(Map.of("auto.offset.reset", "earliest"))) {
         reader.assign(outputs);
         Arrays.setAll(workers, index -> startWorker(cluster, protocol, index));
         for (int round = 0; round < ROUND_COUNT; round++) {
@@ -61,13 +63,23 @@ class ExactlyOnceIT {
           coordinator.startProcess();
           coordinator.waitUntilListening();
         }
-        readUntil(reader, copied, () -> copied.size() >= expected.size() && getCommittedTotal(admin) == expected.size() && isAtEnd(reader));
+        readUntil(
+            reader,
+            copied,
+            () ->
+                copied.size() >= expected.size()
+                    && getCommittedTotal(admin) == expected.size()
+                    && isAtEnd(reader));
       } finally {
         Arrays.stream(workers).filter(Objects::nonNull).forEach(Process::destroyForcibly);
       }
 
-      assertThat(copied).map(value -> value.split(" ")[0]).containsExactlyInAnyOrderElementsOf(expected);
-      assertThat(copied).anyMatch(value -> value.endsWith("kafka")).anyMatch(value -> value.endsWith("native"));
+      assertThat(copied)
+          .map(value -> value.split(" ")[0])
+          .containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(copied)
+          .anyMatch(value -> value.endsWith("kafka"))
+          .anyMatch(value -> value.endsWith("native"));
     }
   }
 
@@ -77,10 +89,16 @@ class ExactlyOnceIT {
       return new ProcessBuilder(
               Path.of(System.getProperty("java.home"), "bin", "java").toString(),
               "-XX:TieredStopAtLevel=1",
-              "-cp", System.getProperty("java.class.path"),
-              CopyWorker.class.getName(), cluster.processes().getBootstrapServers(), protocol, kind)
+              "-cp",
+              System.getProperty("java.class.path"),
+              CopyWorker.class.getName(),
+              cluster.processes().getBootstrapServers(),
+              protocol,
+              kind)
           .redirectErrorStream(true)
-          .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of("target", "copy-worker-" + kind + ".log").toFile()))
+          .redirectOutput(
+              ProcessBuilder.Redirect.appendTo(
+                  Path.of("target", "copy-worker-" + kind + ".log").toFile()))
           .start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -88,19 +106,37 @@ class ExactlyOnceIT {
   }
 
   private static int findCoordinator(Admin admin) throws Exception {
-    return admin.describeConsumerGroups(List.of(CopyWorker.GROUP)).all().get().get(CopyWorker.GROUP).coordinator().id();
+    return admin
+        .describeConsumerGroups(List.of(CopyWorker.GROUP))
+        .all()
+        .get()
+        .get(CopyWorker.GROUP)
+        .coordinator()
+        .id();
   }
 
   private static long getCommittedTotal(Admin admin) throws Exception {
-    return admin.listConsumerGroupOffsets(CopyWorker.GROUP).partitionsToOffsetAndMetadata().get().values().stream().mapToLong(OffsetAndMetadata::offset).sum();
+    return admin
+        .listConsumerGroupOffsets(CopyWorker.GROUP)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
   }
 
   private static boolean isAtEnd(KafkaConsumer<String, String> reader) {
-    return reader.endOffsets(reader.assignment()).entrySet().stream().allMatch(end -> reader.position(end.getKey()) >= end.getValue());
+    return reader.endOffsets(reader.assignment()).entrySet().stream()
+        .allMatch(end -> reader.position(end.getKey()) >= end.getValue());
   }
 
-  private static void readUntil(KafkaConsumer<String, String> reader, List<String> values, Callable<Boolean> condition) {
-    await().atMost(TIMEOUT).pollInSameThread().pollInterval(Duration.ofMillis(1))
+  private static void readUntil(
+      KafkaConsumer<String, String> reader, List<String> values, Callable<Boolean> condition) {
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
         .until(
             () -> {
               for (ConsumerRecord<String, String> record : reader.poll(Duration.ofMillis(20))) {

@@ -1,8 +1,5 @@
 package io.verdict.cli;
 
-import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.cli.TestCluster.CommandResult;
@@ -11,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,16 +94,26 @@ class ExternalClientsIT {
     "java-3, read_committed, 11, 1",
     "java-3, read_uncommitted, 0, 200"
   })
-  void reachesZeroLagInGroup(String client, String isolationLevel, int offset, String fetchBytes) throws Exception {
+  void reachesZeroLagInGroup(String client, String isolationLevel, int offset, String fetchBytes)
+      throws Exception {
     String groupId = client + "-" + isolationLevel + "-" + offset;
     TopicPartition partition = new TopicPartition("history", 0);
     try (Admin admin = Admin.create(cluster.createClientProperties())) {
-      admin.alterConsumerGroupOffsets(groupId, Map.of(partition, new OffsetAndMetadata(offset))).all().get();
+      admin
+          .alterConsumerGroupOffsets(groupId, Map.of(partition, new OffsetAndMetadata(offset)))
+          .all()
+          .get();
 
       assertThat(getLines(consumeInGroup(client, groupId, isolationLevel, fetchBytes)))
           .isEqualTo(StockClients.getCommittedValues(OUTCOMES, offset));
 
-      assertThat(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().get(partition).offset())
+      assertThat(
+              admin
+                  .listConsumerGroupOffsets(groupId)
+                  .partitionsToOffsetAndMetadata()
+                  .get()
+                  .get(partition)
+                  .offset())
           .isEqualTo(OUTCOMES.length());
     }
   }
@@ -118,10 +127,12 @@ class ExternalClientsIT {
                 "--topic history --from-beginning --group tools --max-messages 2 --command-property group.protocol=consumer"))
         .containsExactly("2", "4");
     assertThat(runTool(tool, "--list")).contains("tools");
-    assertThat(runTool(tool, "--describe --group tools")).anyMatch(line -> line.matches("tools +history +0 +5 +13 +8 .*"));
+    assertThat(runTool(tool, "--describe --group tools"))
+        .anyMatch(line -> line.matches("tools +history +0 +5 +13 +8 .*"));
 
     runTool(tool, "--reset-offsets --group tools --topic history --to-latest --execute");
-    assertThat(runTool(tool, "--describe --group tools")).anyMatch(line -> line.matches("tools +history +0 +13 +13 +0 .*"));
+    assertThat(runTool(tool, "--describe --group tools"))
+        .anyMatch(line -> line.matches("tools +history +0 +13 +13 +0 .*"));
 
     runTool(tool, "--delete --group tools");
     assertThat(runTool(tool, "--list")).doesNotContain("tools");
@@ -197,17 +208,25 @@ class ExternalClientsIT {
     assertThat(runTool("TopicCommand", "--list")).contains("history").doesNotContain("tools");
   }
 
-  private static CommandResult consumeInGroup(String client, String groupId, String isolationLevel, String fetchBytes) throws Exception {
+  private static CommandResult consumeInGroup(
+      String client, String groupId, String isolationLevel, String fetchBytes) throws Exception {
     String arguments = String.join(" ", servers, "history", groupId, isolationLevel, fetchBytes);
     return switch (client) {
       case "kcat" ->
-          runKcat("", "-e -q -X isolation.level=%s -X fetch.message.max.bytes=%s -G %s history".formatted(isolationLevel, fetchBytes, groupId));
+          runKcat(
+              "",
+              "-e -q -X isolation.level=%s -X fetch.message.max.bytes=%s -G %s history"
+                  .formatted(isolationLevel, fetchBytes, groupId));
       case "confluent-classic", "confluent-consumer" ->
-          runPython("group", "history", groupId, isolationLevel, fetchBytes, client.split("-", -1)[1]);
+          runPython(
+              "group", "history", groupId, isolationLevel, fetchBytes, client.split("-", -1)[1]);
       case "kafkajs" -> runScript(List.of("node"), "/kafkajs_consumer.js", arguments);
       case "spring" ->
           runScript(
-              List.of(Path.of(System.getProperty("java.home"), "bin/java").toString(), "-cp", System.getenv(DIRECTORY_VARIABLE) + "/spring/*"),
+              List.of(
+                  Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                  "-cp",
+                  System.getenv(DIRECTORY_VARIABLE) + "/spring/*"),
               "/SpringConsumer.java",
               arguments);
       case "java-3" ->
@@ -221,7 +240,8 @@ class ExternalClientsIT {
     };
   }
 
-  private static CommandResult runScript(List<String> interpreter, String resource, String arguments) throws Exception {
+  private static CommandResult runScript(
+      List<String> interpreter, String resource, String arguments) throws Exception {
     List<String> words = new ArrayList<>(interpreter);
     words.add(Path.of(ExternalClientsIT.class.getResource(resource).toURI()).toString());
     words.addAll(List.of(arguments.split(" ")));

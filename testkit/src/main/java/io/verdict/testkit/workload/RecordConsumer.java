@@ -1,8 +1,5 @@
 package io.verdict.testkit.workload;
 
-import java.util.ArrayList;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Seek;
@@ -11,6 +8,7 @@ import io.verdict.testkit.workload.ControlMessage.PartitionStart;
 import io.verdict.testkit.workload.Workload.ConsumerMode;
 import io.verdict.testkit.workload.Workload.Topic;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -137,7 +136,9 @@ final class RecordConsumer implements Runnable {
   private void joinGroup() {
     consumer.subscribe(topicNames, new RebalanceListener());
     double intervalCount = ThreadLocalRandom.current().nextDouble(0.5, 1.5);
-    rejoinNanos = System.nanoTime() + (long) (intervalCount * workload.consumers().rejoinInterval().toNanos());
+    rejoinNanos =
+        System.nanoTime()
+            + (long) (intervalCount * workload.consumers().rejoinInterval().toNanos());
   }
 
   /** Leaves the group and joins it as a new member, which makes it rebalance. */
@@ -196,7 +197,8 @@ final class RecordConsumer implements Runnable {
       }
       endOffsets = consumer.endOffsets(partitions, REQUEST_TIMEOUT);
     }
-    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(endOffsets.keySet(), REQUEST_TIMEOUT);
+    Map<TopicPartition, OffsetAndMetadata> committed =
+        consumer.committed(endOffsets.keySet(), REQUEST_TIMEOUT);
     return endOffsets.entrySet().stream()
         .allMatch(
             end -> {

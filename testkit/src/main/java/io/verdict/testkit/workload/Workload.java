@@ -99,7 +99,8 @@ public record Workload(
       int readerCount,
       int countPerReader,
       ConsumerMode mode,
-      Duration pollInterval, Duration rejoinInterval,
+      Duration pollInterval,
+      Duration rejoinInterval,
       Map<String, String> properties) {}
 
   /** How consumers get their partitions. */

@@ -1,29 +1,29 @@
 package io.verdict.server.group;
 
+import static io.verdict.server.group.GroupFixture.GROUP;
+import static io.verdict.server.group.GroupFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.server.group.GroupFixture.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
-import java.time.Duration;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
-import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
-import io.verdict.protocol.metadata.OffsetsTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static io.verdict.server.group.GroupFixture.GROUP;
-import static io.verdict.server.group.GroupFixture.TOPIC;
-import io.verdict.server.group.GroupFixture.Member;
 
 class GroupCoordinatorTest {
   private final GroupFixture fixture = new GroupFixture();
@@ -34,15 +34,25 @@ class GroupCoordinatorTest {
 
     fixture.commitOffset(1);
 
-    assertThatThrownBy(() -> fixture.awaitResult(fixture.admin.deleteTopicAsync(OffsetsTopic.NAME))).hasMessageContaining("cannot be deleted or grown");
-    assertThatThrownBy(() -> fixture.awaitResult(fixture.admin.growTopicAsync(OffsetsTopic.NAME, 99))).hasMessageContaining("cannot be deleted or grown");
+    assertThatThrownBy(() -> fixture.awaitResult(fixture.admin.deleteTopicAsync(OffsetsTopic.NAME)))
+        .hasMessageContaining("cannot be deleted or grown");
+    assertThatThrownBy(
+            () -> fixture.awaitResult(fixture.admin.growTopicAsync(OffsetsTopic.NAME, 99)))
+        .hasMessageContaining("cannot be deleted or grown");
   }
 
   @Test
   void keepsMembersThroughFailoverAndThenExpiresThem() {
     Member member = fixture.joinGroup();
-    HeartbeatRequestData heartbeat = new HeartbeatRequestData().setGroupId(GROUP).setMemberId(member.memberId()).setGenerationId(member.generationId());
-    OffsetCommitRequestData commit = GroupFixture.createCommit(TOPIC, 7, "").setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
+    HeartbeatRequestData heartbeat =
+        new HeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId());
+    OffsetCommitRequestData commit =
+        GroupFixture.createCommit(TOPIC, 7, "")
+            .setMemberId(member.memberId())
+            .setGenerationIdOrMemberEpoch(member.generationId());
 
     fixture.failOverCoordinator();
     assertThat(fixture.commitOffset(commit)).isEqualTo(Errors.NONE);
@@ -50,7 +60,8 @@ class GroupCoordinatorTest {
     // No request reaches the next coordinator before the session ends.
     fixture.failOverCoordinator();
     fixture.simulator.runFor(Duration.ofSeconds(12));
-    assertThat(fixture.callCoordinator(heartbeat, 4, HeartbeatResponseData::errorCode).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    assertThat(fixture.callCoordinator(heartbeat, 4, HeartbeatResponseData::errorCode).errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     assertThat(fixture.waitForStableOffset()).isEqualTo(7);
   }
 
@@ -60,11 +71,14 @@ class GroupCoordinatorTest {
     int isolated = fixture.findCoordinator();
     fixture.simulator.getNetwork().isolateHost(GroupFixture.getHost(isolated));
 
-    CompletableFuture<OffsetFetchResponseData> staleFetch = fixture.sendRequest(isolated, GroupFixture.createFetch(false), 7);
+    CompletableFuture<OffsetFetchResponseData> staleFetch =
+        fixture.sendRequest(isolated, GroupFixture.createFetch(false), 7);
     fixture.simulator.runFor(Duration.ofMillis(1));
-    CompletableFuture<OffsetCommitResponseData> commit = fixture.sendRequest(isolated, GroupFixture.createCommit(TOPIC, 2, ""), 9);
+    CompletableFuture<OffsetCommitResponseData> commit =
+        fixture.sendRequest(isolated, GroupFixture.createCommit(TOPIC, 2, ""), 9);
     fixture.simulator.runFor(Duration.ofMillis(1));
-    CompletableFuture<DescribeGroupsResponseData> description = fixture.sendRequest(isolated, new DescribeGroupsRequestData().setGroups(List.of(GROUP)), 5);
+    CompletableFuture<DescribeGroupsResponseData> description =
+        fixture.sendRequest(isolated, new DescribeGroupsRequestData().setGroups(List.of(GROUP)), 5);
     fixture.waitForOtherCoordinator(isolated);
     assertThat(fixture.waitForStableOffset()).isEqualTo(1);
     fixture.simulator.getNetwork().healLinks();
@@ -82,7 +96,8 @@ class GroupCoordinatorTest {
 
     fixture.repeatUntil(fixture::waitForStableOffset, offset -> offset == -1);
 
-    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, ""))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "")))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
   @Test
@@ -137,10 +152,22 @@ class GroupCoordinatorTest {
     fixture.commitOffset(1);
     JoinGroupRequestData join = new JoinGroupRequestData().setGroupId(GROUP).setSessionTimeoutMs(1);
 
-    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "x".repeat(4_097)))).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
-    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "").setGroupId("g".repeat(1_025)))).isEqualTo(Errors.INVALID_GROUP_ID);
-    assertThat(fixture.callCoordinator(join, 5, JoinGroupResponseData::errorCode).errorCode()).isEqualTo(Errors.INVALID_SESSION_TIMEOUT.code());
-    assertThat(fixture.callCoordinator(new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP), 1, ConsumerGroupHeartbeatResponseData::errorCode).errorMessage()).contains("memberId");
+    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "x".repeat(4_097))))
+        .isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
+    assertThat(
+            fixture.commitOffset(
+                GroupFixture.createCommit(TOPIC, 2, "").setGroupId("g".repeat(1_025))))
+        .isEqualTo(Errors.INVALID_GROUP_ID);
+    assertThat(fixture.callCoordinator(join, 5, JoinGroupResponseData::errorCode).errorCode())
+        .isEqualTo(Errors.INVALID_SESSION_TIMEOUT.code());
+    assertThat(
+            fixture
+                .callCoordinator(
+                    new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP),
+                    1,
+                    ConsumerGroupHeartbeatResponseData::errorCode)
+                .errorMessage())
+        .contains("memberId");
 
     assertThat(fixture.waitForStableOffset()).isEqualTo(1);
   }

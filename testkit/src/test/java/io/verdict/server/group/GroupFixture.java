@@ -1,35 +1,48 @@
 package io.verdict.server.group;
 
-import org.apache.kafka.common.requests.AbstractResponse;
-import io.verdict.protocol.net.Address;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.metadata.ClusterDescription;
-import java.util.concurrent.CompletableFuture;
+import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.kafka.KafkaTransport;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.node.Node;
+import io.verdict.server.node.NodeConfig;
+import io.verdict.server.node.NodeConfig.Role;
+import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.node.NodeLoop;
+import io.verdict.testkit.simulator.SimulatedDisk;
+import io.verdict.testkit.simulator.SimulatedKeyValueStores;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import io.verdict.testkit.simulator.Simulator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import io.verdict.protocol.net.EventLoop;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import java.util.function.Function;
-import io.verdict.protocol.log.GroupIds;
-import java.util.HashMap;
-import java.io.IOException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
-import io.verdict.server.kafka.KafkaTransport;
-import java.util.List;
-import java.util.Map;
-import io.verdict.server.node.NodeConfig;
-import io.verdict.server.node.NodeEnvironment;
-import io.verdict.server.node.NodeLoop;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -38,31 +51,18 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
-import io.verdict.protocol.metadata.OffsetsTopic;
-import io.verdict.server.broker.Partition;
-import java.util.function.Predicate;
-import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
-import org.apache.kafka.common.requests.RequestUtils;
-import java.util.Set;
-import io.verdict.testkit.simulator.SimulatedDisk;
-import io.verdict.testkit.simulator.SimulatedKeyValueStores;
-import io.verdict.testkit.simulator.SimulatedNetwork;
-import io.verdict.testkit.simulator.SimulatedProcess;
-import io.verdict.testkit.simulator.Simulator;
-import java.util.function.Supplier;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
-import java.io.UncheckedIOException;
-import io.verdict.client.VerdictAdmin;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.verdict.server.node.Node;
-import io.verdict.server.node.NodeConfig.Role;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
 
 /** One controller and three brokers in the simulator, with a raw Kafka client. */
 final class GroupFixture {
@@ -71,7 +71,10 @@ final class GroupFixture {
   static final String TOPIC = "input";
   private static final int NODE_COUNT = 4;
   private static final Set<Errors> COORDINATOR_ERRORS =
-      Set.of(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      Set.of(
+          Errors.NOT_COORDINATOR,
+          Errors.COORDINATOR_NOT_AVAILABLE,
+          Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
   final Simulator simulator = new Simulator(1);
   final VerdictAdmin admin;
@@ -122,17 +125,25 @@ final class GroupFixture {
             nodeId,
             Set.of(nodeId == 0 ? Role.CONTROLLER : Role.BROKER),
             List.of(new ClusterDescription.Controller(0, new Address(getHost(0), 9092))),
-            address, address, null, 2);
-    NodeEnvironment environment = new NodeEnvironment(process, disks[nodeId], process, stores, simulator.getRandom(), () -> 0);
+            address,
+            address,
+            null,
+            2);
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            process, disks[nodeId], process, stores, simulator.getRandom(), () -> 0);
     CompletableFuture<Node> started = new CompletableFuture<>();
-    process.getLoops().get(0).execute(
-        () -> {
-          try {
-            started.complete(Node.startNode(config, ComponentConfigs.DEFAULT, environment));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    process
+        .getLoops()
+        .get(0)
+        .execute(
+            () -> {
+              try {
+                started.complete(Node.startNode(config, ComponentConfigs.DEFAULT, environment));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
     nodes[nodeId] = awaitResult(started);
   }
 
@@ -164,7 +175,9 @@ final class GroupFixture {
     long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
     T result = action.get();
     while (!condition.test(result)) {
-      assertThat(simulator.getNowNanos()).as("time with result %s", result).isLessThan(deadlineNanos);
+      assertThat(simulator.getNowNanos())
+          .as("time with result %s", result)
+          .isLessThan(deadlineNanos);
       simulator.runFor(Duration.ofMillis(50));
       result = action.get();
     }
@@ -173,10 +186,12 @@ final class GroupFixture {
 
   /** Sends a request on a new connection, which faults of the simulated network do not affect. */
   @SuppressWarnings("unchecked")
-  <T extends ApiMessage> CompletableFuture<T> sendRequest(int nodeId, ApiMessage data, int version) {
+  <T extends ApiMessage> CompletableFuture<T> sendRequest(
+      int nodeId, ApiMessage data, int version) {
     ApiKeys apiKey = ApiKeys.forId(data.apiKey());
     RequestHeader header = new RequestHeader(apiKey, (short) version, "test", 1);
-    ByteBuffer frame = RequestUtils.serialize(header.data(), header.headerVersion(), data, (short) version);
+    ByteBuffer frame =
+        RequestUtils.serialize(header.data(), header.headerVersion(), data, (short) version);
     CompletableFuture<T> result = new CompletableFuture<>();
     KafkaTransport transport =
         new KafkaTransport() {
@@ -203,7 +218,11 @@ final class GroupFixture {
             return "127.0.0.1";
           }
         };
-    processes[nodeId].getLoops().get(0).execute(() -> nodes[nodeId].getKafkaNode().openConnection(0, transport).receiveRequest(frame));
+    processes[nodeId]
+        .getLoops()
+        .get(0)
+        .execute(
+            () -> nodes[nodeId].getKafkaNode().openConnection(0, transport).receiveRequest(frame));
     return result;
   }
 
@@ -212,7 +231,8 @@ final class GroupFixture {
   }
 
   /** Retries while the coordinator is moving or loading, as a client does. */
-  <T extends ApiMessage> T callCoordinator(ApiMessage data, int version, Function<T, Short> errorCode) {
+  <T extends ApiMessage> T callCoordinator(
+      ApiMessage data, int version, Function<T, Short> errorCode) {
     return repeatUntil(
         () -> this.<T>exchangeRequest(findCoordinator(), data, version),
         response -> !COORDINATOR_ERRORS.contains(Errors.forCode(errorCode.apply(response))));
@@ -220,27 +240,43 @@ final class GroupFixture {
 
   int findCoordinator() {
     return repeatUntil(
-        () -> this.<FindCoordinatorResponseData>exchangeRequest(0, new FindCoordinatorRequestData().setKey(GROUP), 3).nodeId(),
+        () ->
+            this.<FindCoordinatorResponseData>exchangeRequest(
+                    0, new FindCoordinatorRequestData().setKey(GROUP), 3)
+                .nodeId(),
         nodeId -> nodeId >= 0 && processes[nodeId].isAlive());
   }
 
   /** Joins as the only member, which requires that earlier members have left or expired. */
   Member joinGroup() {
     JoinGroupRequestData join =
-        new JoinGroupRequestData().setGroupId(GROUP).setProtocolType("test").setSessionTimeoutMs(10_000).setRebalanceTimeoutMs(1_000);
+        new JoinGroupRequestData()
+            .setGroupId(GROUP)
+            .setProtocolType("test")
+            .setSessionTimeoutMs(10_000)
+            .setRebalanceTimeoutMs(1_000);
     join.protocols().add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[0]));
     JoinGroupResponseData joined = callCoordinator(join, 3, JoinGroupResponseData::errorCode);
     assertThat(joined.members()).hasSize(1);
-    SyncGroupRequestData sync = new SyncGroupRequestData().setGroupId(GROUP).setMemberId(joined.memberId()).setGenerationId(joined.generationId());
+    SyncGroupRequestData sync =
+        new SyncGroupRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(joined.memberId())
+            .setGenerationId(joined.generationId());
     assertThat(callCoordinator(sync, 3, SyncGroupResponseData::errorCode).errorCode()).isZero();
     return new Member(joined.memberId(), joined.generationId());
   }
 
   static OffsetCommitRequestData createCommit(String topic, long offset, String metadata) {
-    OffsetCommitRequestPartition partition = new OffsetCommitRequestPartition().setCommittedOffset(offset).setCommittedMetadata(metadata);
+    OffsetCommitRequestPartition partition =
+        new OffsetCommitRequestPartition()
+            .setCommittedOffset(offset)
+            .setCommittedMetadata(metadata);
     return new OffsetCommitRequestData()
         .setGroupId(GROUP)
-        .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(partition))));
+        .setTopics(
+            List.of(
+                new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(partition))));
   }
 
   static short getErrorCode(OffsetCommitResponseData response) {
@@ -259,29 +295,39 @@ final class GroupFixture {
     return new OffsetFetchRequestData()
         .setGroupId(GROUP)
         .setRequireStable(requireStable)
-        .setTopics(List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
+        .setTopics(
+            List.of(new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0))));
   }
 
   OffsetFetchResponsePartition fetchOffset(boolean requireStable) {
-    return callCoordinator(createFetch(requireStable), 7, OffsetFetchResponseData::errorCode).topics().get(0).partitions().get(0);
+    return callCoordinator(createFetch(requireStable), 7, OffsetFetchResponseData::errorCode)
+        .topics()
+        .get(0)
+        .partitions()
+        .get(0);
   }
 
   long waitForStableOffset() {
-    return repeatUntil(() -> fetchOffset(true), offset -> offset.errorCode() == 0).committedOffset();
+    return repeatUntil(() -> fetchOffset(true), offset -> offset.errorCode() == 0)
+        .committedOffset();
   }
 
   KafkaTransaction openKafkaProducer(String transactionalId, int timeoutMillis) {
     InitProducerIdResponseData response =
         callCoordinator(
-            new InitProducerIdRequestData().setTransactionalId(transactionalId).setTransactionTimeoutMs(timeoutMillis),
+            new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(timeoutMillis),
             5,
             InitProducerIdResponseData::errorCode);
     assertThat(response.errorCode()).isZero();
     return new KafkaTransaction(transactionalId, response.producerId(), response.producerEpoch());
   }
 
-  static TxnOffsetCommitRequestData createCommit(KafkaTransaction transaction, Member member, long offset) {
-    TxnOffsetCommitRequestPartition partition = new TxnOffsetCommitRequestPartition().setCommittedOffset(offset);
+  static TxnOffsetCommitRequestData createCommit(
+      KafkaTransaction transaction, Member member, long offset) {
+    TxnOffsetCommitRequestPartition partition =
+        new TxnOffsetCommitRequestPartition().setCommittedOffset(offset);
     return new TxnOffsetCommitRequestData()
         .setGroupId(GROUP)
         .setTransactionalId(transaction.transactionalId())
@@ -289,7 +335,11 @@ final class GroupFixture {
         .setProducerEpoch(transaction.epoch())
         .setMemberId(member.memberId())
         .setGenerationIdOrMemberEpoch(member.generationId())
-        .setTopics(List.of(new TxnOffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(partition))));
+        .setTopics(
+            List.of(
+                new TxnOffsetCommitRequestTopic()
+                    .setName(TOPIC)
+                    .setPartitions(List.of(partition))));
   }
 
   static short getTransactionalErrorCode(TxnOffsetCommitResponseData response) {
@@ -297,22 +347,38 @@ final class GroupFixture {
   }
 
   Errors sendOffset(KafkaTransaction transaction, Member member, long offset) {
-    return Errors.forCode(getTransactionalErrorCode(callCoordinator(createCommit(transaction, member, offset), 5, GroupFixture::getTransactionalErrorCode)));
+    return Errors.forCode(
+        getTransactionalErrorCode(
+            callCoordinator(
+                createCommit(transaction, member, offset),
+                5,
+                GroupFixture::getTransactionalErrorCode)));
   }
 
   /** Returns the producer's next transaction. */
   KafkaTransaction endTransaction(KafkaTransaction transaction, boolean commit) {
     EndTxnResponseData response =
         callCoordinator(
-            new EndTxnRequestData().setTransactionalId(transaction.transactionalId()).setProducerId(transaction.producerId()).setProducerEpoch(transaction.epoch()).setCommitted(commit),
+            new EndTxnRequestData()
+                .setTransactionalId(transaction.transactionalId())
+                .setProducerId(transaction.producerId())
+                .setProducerEpoch(transaction.epoch())
+                .setCommitted(commit),
             5,
             EndTxnResponseData::errorCode);
     assertThat(response.errorCode()).isZero();
-    return new KafkaTransaction(transaction.transactionalId(), response.producerId(), response.producerEpoch());
+    return new KafkaTransaction(
+        transaction.transactionalId(), response.producerId(), response.producerEpoch());
   }
 
   /** While set, no partition receives an outcome; inquiries are repeated afterwards. */
   void withholdOutcomes(boolean isWithheld) {
-    simulator.getNetwork().setInterceptor((source, target, message) -> isWithheld && message instanceof PushOutcome ? SimulatedNetwork.Interceptor.DROP : 0);
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                isWithheld && message instanceof PushOutcome
+                    ? SimulatedNetwork.Interceptor.DROP
+                    : 0);
   }
 }

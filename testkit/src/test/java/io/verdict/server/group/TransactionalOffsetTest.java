@@ -1,31 +1,31 @@
 package io.verdict.server.group;
 
-import io.verdict.client.Aborted;
-import io.verdict.client.Committed;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Optional;
-import io.verdict.client.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import io.verdict.client.Transaction;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.verdict.client.VerdictProducer;
+import static io.verdict.server.group.GroupFixture.GROUP;
+import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.verdict.server.group.GroupFixture.GROUP;
-import static io.verdict.server.group.GroupFixture.TOPIC;
+import io.verdict.client.Aborted;
+import io.verdict.client.Committed;
+import io.verdict.client.Outcome;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
 import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -70,7 +70,8 @@ class TransactionalOffsetTest {
     fixture.withholdOutcomes(false);
     assertThat(fixture.waitForStableOffset()).isEqualTo(10);
     assertThat(fixture.sendOffset(next, first, 20)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
-    assertThat(fixture.sendOffset(next, new Member(second.memberId(), first.generationId()), 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(fixture.sendOffset(next, new Member(second.memberId(), first.generationId()), 20))
+        .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
   @ParameterizedTest
@@ -109,7 +110,8 @@ class TransactionalOffsetTest {
   void refusesDelayedRequestThatItsTransactionHasReplaced() {
     KafkaTransaction transaction = writeOffset(writeOffset(openProducer(), 10), 20);
 
-    assertThat(fixture.sendOffset(transaction, Member.NONE, 10)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+    assertThat(fixture.sendOffset(transaction, Member.NONE, 10))
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE);
 
     fixture.endTransaction(transaction, true);
     assertThat(fixture.waitForStableOffset()).isEqualTo(20);
@@ -125,18 +127,21 @@ class TransactionalOffsetTest {
     openProducer();
     assertThat(fixture.waitForStableOffset()).isEqualTo(5);
     assertThat(fixture.sendOffset(fenced, Member.NONE, 30)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
-    assertThat(fixture.sendOffset(new KafkaTransaction("id", 1L << 50, (short) 0), Member.NONE, 40)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(fixture.sendOffset(new KafkaTransaction("id", 1L << 50, (short) 0), Member.NONE, 40))
+        .isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
   }
 
   @Test
   void commitsNativeOffsetsBeforeTheOffsetsTopicExistsAndThroughFailover() {
     VerdictProducer<String, String> producer = openNativeProducer();
-    assertThat(fixture.awaitResult(commitNatively(producer, TOPIC, Member.NONE, 10))).isInstanceOf(Committed.class);
+    assertThat(fixture.awaitResult(commitNatively(producer, TOPIC, Member.NONE, 10)))
+        .isInstanceOf(Committed.class);
     assertThat(fixture.waitForStableOffset()).isEqualTo(10);
 
     fixture.getProcess(fixture.findCoordinator()).kill();
 
-    assertThat(fixture.awaitResult(commitNatively(producer, TOPIC, Member.NONE, 20))).isInstanceOf(Committed.class);
+    assertThat(fixture.awaitResult(commitNatively(producer, TOPIC, Member.NONE, 20)))
+        .isInstanceOf(Committed.class);
     assertThat(fixture.waitForStableOffset()).isEqualTo(20);
   }
 
@@ -159,9 +164,13 @@ class TransactionalOffsetTest {
   void abortsNativeTransactionAfterInvalidOffsets() {
     VerdictProducer<String, String> producer = openNativeProducer();
     Transaction transaction = producer.beginTransaction();
-    var offsets = Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1, "x".repeat(5 << 20)));
+    var offsets =
+        Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1, "x".repeat(5 << 20)));
 
-    assertThatThrownBy(() -> producer.sendOffsetsToTransaction(transaction, offsets, createMetadata(Member.NONE)))
+    assertThatThrownBy(
+            () ->
+                producer.sendOffsetsToTransaction(
+                    transaction, offsets, createMetadata(Member.NONE)))
         .isInstanceOf(IllegalArgumentException.class);
 
     assertAborted(producer.commitTransactionAsync(transaction), "the limit is");
@@ -177,22 +186,34 @@ class TransactionalOffsetTest {
   }
 
   private VerdictProducer<String, String> openNativeProducer() {
-    return fixture.awaitResult(VerdictProducer.openAsync(fixture.createClientProperties(), new StringSerializer(), new StringSerializer(), fixture.clientLoop));
+    return fixture.awaitResult(
+        VerdictProducer.openAsync(
+            fixture.createClientProperties(),
+            new StringSerializer(),
+            new StringSerializer(),
+            fixture.clientLoop));
   }
 
-  private static CompletableFuture<Outcome> commitNatively(VerdictProducer<String, String> producer, String topic, Member member, long offset) {
+  private static CompletableFuture<Outcome> commitNatively(
+      VerdictProducer<String, String> producer, String topic, Member member, long offset) {
     Transaction transaction = producer.beginTransaction();
     producer.sendRecord(transaction, new ProducerRecord<>(TOPIC, 1, null, "output"));
-    producer.sendOffsetsToTransaction(transaction, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)), createMetadata(member));
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)),
+        createMetadata(member));
     return producer.commitTransactionAsync(transaction);
   }
 
   @SuppressWarnings("removal") // Only a running consumer offers another way to obtain it.
   private static ConsumerGroupMetadata createMetadata(Member member) {
-    return new ConsumerGroupMetadata(GROUP, member.generationId(), member.memberId(), Optional.empty());
+    return new ConsumerGroupMetadata(
+        GROUP, member.generationId(), member.memberId(), Optional.empty());
   }
 
   private void assertAborted(CompletableFuture<Outcome> outcome, String expectedDetail) {
-    assertThat(fixture.awaitResult(outcome)).isInstanceOfSatisfying(Aborted.class, aborted -> assertThat(aborted.detail()).contains(expectedDetail));
+    assertThat(fixture.awaitResult(outcome))
+        .isInstanceOfSatisfying(
+            Aborted.class, aborted -> assertThat(aborted.detail()).contains(expectedDetail));
   }
 }
