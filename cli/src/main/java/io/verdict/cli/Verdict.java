@@ -25,6 +25,8 @@ import picocli.CommandLine.ScopeType;
       LogCommand.class,
       TopicCommand.class,
       BrokerCommand.class,
+      UserCommand.class,
+      AclCommand.class,
       TransactionCommand.class,
       ConsumeCommand.class,
       FaultCommand.class,

@@ -125,4 +125,8 @@ public sealed interface ControllerMessage extends Message {
   @Tag(21)
   record AccessDescription(long requestId, ErrorCode error, List<Acl> acls, List<ScramUser> users)
       implements ControllerMessage {}
+
+  /** Tells a client why its connection is being closed. The transport consumes it. */
+  @Tag(22)
+  record ProtocolError(String detail) implements ControllerMessage {}
 }

@@ -1,6 +1,8 @@
 package io.verdict.protocol.netty;
 
 import io.netty.channel.Channel;
+import io.verdict.protocol.net.Network;
+import io.verdict.protocol.transaction.Limits;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,6 +14,10 @@ public final class ClientLimits {
   /** What a native connection may buffer without being charged. */
   static final int UNCHARGED_BYTES = 16 << 10;
 
+  /** A write of the largest batch. */
+  private static final int MAX_FRAME_BYTES = Limits.MAX_BATCH_BYTES + 1024;
+
+  final int maxFrameBytes;
   private final int maxConnections;
   private final long maxBufferedBytes;
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -25,8 +31,17 @@ public final class ClientLimits {
    * @param maxBufferedBytes of native clients' partial frames and unsent responses
    */
   public ClientLimits(int maxConnections, long maxBufferedBytes) {
+    this(maxConnections, maxBufferedBytes, MAX_FRAME_BYTES);
+  }
+
+  private ClientLimits(int maxConnections, long maxBufferedBytes, int maxFrameBytes) {
     this.maxConnections = maxConnections;
     this.maxBufferedBytes = maxBufferedBytes;
+    this.maxFrameBytes = maxFrameBytes;
+  }
+
+  static ClientLimits createUnlimited() {
+    return new ClientLimits(Integer.MAX_VALUE, Long.MAX_VALUE, Network.MAX_MESSAGE_BYTES);
   }
 
   /** Counts {@code channel} until it closes, and returns false if it exceeds the limit. */

@@ -11,8 +11,10 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.codec.ByteWriter;
 import io.verdict.protocol.codec.MalformedDataException;
+import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
@@ -24,7 +26,6 @@ import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Credentials;
-import io.verdict.protocol.transaction.Limits;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -38,8 +39,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MIN_SEND_BUFFER_BYTES = 1024;
 
-  /** A write of the largest batch. */
-  private static final int MAX_CLIENT_FRAME_BYTES = Limits.MAX_BATCH_BYTES + 1024;
+  private static final ThrottledLog REFUSALS = new ThrottledLog(NettyConnection.class);
 
   private static final WriteBufferWaterMark SEND_LIMIT =
       new WriteBufferWaterMark(TransportRules.MAX_UNSENT_BYTES, TransportRules.MAX_UNSENT_BYTES);
@@ -264,10 +264,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     int maxFrameBytes =
         peer == null
             ? Handshake.MAX_FRAME_BYTES
-            : clientLimits == null ? Network.MAX_MESSAGE_BYTES : MAX_CLIENT_FRAME_BYTES;
+            : clientLimits == null ? Network.MAX_MESSAGE_BYTES : clientLimits.maxFrameBytes;
     if (frameBytes < 0 || frameBytes > maxFrameBytes) {
-      abort(
-          CloseReason.LOST,
+      refuseInput(
           "Frame length " + frameBytes + " is outside the range from 0 to " + maxFrameBytes);
       return false;
     }
@@ -280,10 +279,12 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     try {
       value = (peer == null ? Handshake.CODEC : MessageCodec.INSTANCE).decode(frame, 0, frameBytes);
     } catch (MalformedDataException failure) {
-      abort(CloseReason.LOST, "Malformed frame: " + failure.getMessage());
+      refuseInput("Malformed frame: " + failure.getMessage());
       return false;
     }
-    if (value instanceof Message message && TransportRules.isPermitted(getPeer(), message)) {
+    if (value instanceof ControllerMessage.ProtocolError error) {
+      abort(CloseReason.LOST, "The remote end refused its input: " + error.detail());
+    } else if (value instanceof Message message && TransportRules.isPermitted(getPeer(), message)) {
       loop.countReceivedMessage();
       handler.onMessage(this, message);
     } else if (value instanceof Handshake.Acceptance acceptance) {
@@ -294,9 +295,19 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     } else if (value instanceof Handshake.Rejection rejection) {
       abort(CloseReason.REJECTED, rejection.reason());
     } else {
-      abort(CloseReason.LOST, "The remote end may not send " + value.getClass().getName());
+      refuseInput("The remote end may not send " + value.getClass().getName());
     }
     return true;
+  }
+
+  /** Tells a client what was wrong with its input, if the socket takes it at once, and closes. */
+  private void refuseInput(String detail) {
+    if (clientLimits != null) {
+      REFUSALS.logEvent(() -> "Closing " + this + ": " + detail);
+      send(new ControllerMessage.ProtocolError(detail));
+      flushSendBuffer();
+    }
+    abort(CloseReason.LOST, detail);
   }
 
   private void receiveAcceptance(Handshake.Acceptance acceptance) {
@@ -323,6 +334,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     long byteDelta = byteCount - chargedBytes;
     chargedBytes = byteCount;
     if (byteDelta != 0 && !clientLimits.chargeBytes(byteDelta)) {
+      REFUSALS.logEvent(() -> "Closing " + this + ": the buffers for clients are full");
       abort(CloseReason.LOST, "The node's buffers for clients are full");
     }
   }

@@ -49,7 +49,7 @@ public final class NettyNetwork implements Network {
   private final ThreadPoolExecutor resolver;
   private final ThreadPoolExecutor handshakeExecutor;
   private volatile @Nullable Authenticator authenticator;
-  private volatile ClientLimits clientLimits = new ClientLimits(Integer.MAX_VALUE, Long.MAX_VALUE);
+  private volatile ClientLimits clientLimits = ClientLimits.createUnlimited();
   private volatile @Nullable NodeIdentity identity;
   private volatile KafkaChannelHandler kafkaHandler = (channel, loopIndex, loop) -> channel.close();
 

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Issues, checks and closes epochs on the leader of their home shard. */
@@ -196,14 +197,16 @@ final class ProducerManager {
       sendIfPropagated(connection, message, ErrorCode.NONE, epoch.getPrincipal());
     } else {
       store.runQuery(
-          schema -> schema.getClosedEpoch(producerId, message.epoch()) != null,
-          closed -> {
+          schema ->
+              Optional.ofNullable(schema.getClosedEpoch(producerId, message.epoch()))
+                  .map(ProducerEpoch::getPrincipal),
+          owner -> {
             if (log.isActive()) {
               sendIfPropagated(
                   connection,
                   message,
-                  closed ? ErrorCode.PRODUCER_FENCED : ErrorCode.UNKNOWN_PRODUCER,
-                  "");
+                  owner.isPresent() ? ErrorCode.PRODUCER_FENCED : ErrorCode.UNKNOWN_PRODUCER,
+                  owner.orElse(""));
             }
           });
     }

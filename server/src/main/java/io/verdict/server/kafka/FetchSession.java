@@ -1,6 +1,7 @@
 package io.verdict.server.kafka;
 
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.PartitionWatch.Update;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,6 +55,7 @@ final class FetchSession {
 
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
   private int nextEpoch;
+  private long accessChangeCount;
   private long bufferedBytes;
   private int startingCount;
   private boolean hasNewError;
@@ -138,8 +140,12 @@ final class FetchSession {
     PendingFetch started = new PendingFetch(request, data, isFull);
     fetch = started;
     int waitMillis = Math.min(data.maxWaitMs(), MAX_WAIT_MILLIS);
+    if (accessChangeCount != loop.getMetadata().getAccess().getChangeCount()) {
+      accessChangeCount = loop.getMetadata().getAccess().getChangeCount();
+      unverifiedPartitions.addAll(partitions.values());
+    }
     for (SessionPartition partition : unverifiedPartitions) {
-      verifyWatch(partition);
+      verifyWatch(partition, request);
       if (partition.error != Errors.NONE) {
         readyPartitions.add(partition);
         waitMillis = Math.min(waitMillis, ERROR_WAIT_MILLIS);
@@ -183,8 +189,9 @@ final class FetchSession {
     }
   }
 
-  private void verifyWatch(SessionPartition partition) {
-    int groupId = partition.key.findGroupId(loop.getMetadata());
+  private void verifyWatch(SessionPartition partition, KafkaRequest request) {
+    boolean isAllowed = partition.key.isAllowed(request, Operation.READ, loop.getMetadata());
+    int groupId = isAllowed ? partition.key.findGroupId(loop.getMetadata()) : PartitionKey.NO_GROUP;
     if (partition.watch != null
         && groupId == partition.groupId
         && partition.fetchOffset == partition.bufferOffset) {
@@ -195,7 +202,11 @@ final class FetchSession {
     partition.bufferOffset = partition.fetchOffset;
     if (groupId == PartitionKey.NO_GROUP) {
       hasNewError |= partition.error == Errors.NONE;
-      partition.recordState(Update.createError(partition.key.getUnknownError(loop.getMetadata())));
+      partition.recordState(
+          Update.createError(
+              isAllowed
+                  ? partition.key.getUnknownError(loop.getMetadata())
+                  : Errors.TOPIC_AUTHORIZATION_FAILED));
       return;
     }
     int loopIndex = loop.getLoopIndex(groupId);

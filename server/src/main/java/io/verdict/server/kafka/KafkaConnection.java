@@ -1,16 +1,21 @@
 package io.verdict.server.kafka;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.security.Authenticator;
 import io.verdict.server.security.Authorizer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +38,7 @@ public final class KafkaConnection {
   /** Kafka's default, which clients undercut with their own idle timeout. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final ThrottledLog REFUSALS = new ThrottledLog(KafkaConnection.class);
   private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
 
   private final KafkaLoop loop;
@@ -42,7 +48,7 @@ public final class KafkaConnection {
   private final ArrayDeque<ByteBuffer> queuedFrames = new ArrayDeque<>();
   private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
   private @Nullable FetchSession fetchSession;
-  private String principal = Peer.ANONYMOUS;
+  private @Nullable ClientAuthentication authentication;
   private boolean hasRecentActivity;
   private boolean isProcessing;
   private boolean isClosed;
@@ -56,11 +62,28 @@ public final class KafkaConnection {
 
   /** Returns the authenticated name of the client, or {@link Peer#ANONYMOUS}. */
   public String getPrincipal() {
-    return principal;
+    return Objects.requireNonNullElse(
+        authentication == null ? null : authentication.getPrincipal(), Peer.ANONYMOUS);
   }
 
-  public void setPrincipal(String principal) {
-    this.principal = principal;
+  /** Admits only authentication requests until the client has a principal. */
+  void requireAuthentication(Authenticator authenticator, @Nullable String certificatePrincipal) {
+    authentication = new ClientAuthentication(loop, this, authenticator, certificatePrincipal);
+  }
+
+  boolean awaitsAuthentication() {
+    return authentication != null && authentication.getPrincipal() == null;
+  }
+
+  ClientAuthentication getAuthentication() {
+    if (authentication == null) {
+      throw new InvalidRequestException("SASL needs security.protocol=SASL_SSL on the node");
+    }
+    return authentication;
+  }
+
+  RequestGuard createGuard() {
+    return new RequestGuard(getAuthorizer(), getPrincipal());
   }
 
   public Authorizer getAuthorizer() {
@@ -107,6 +130,9 @@ public final class KafkaConnection {
     }
     isClosed = true;
     idleTimer.cancel();
+    if (authentication != null) {
+      authentication.cancelTimer();
+    }
     queuedFrames.forEach(frame -> requestBudget.releaseBytes(frame.remaining()));
     queuedFrames.clear();
     if (fetchSession != null) {
@@ -124,11 +150,10 @@ public final class KafkaConnection {
   }
 
   void closeAfterError(String description, RuntimeException cause) {
-    LOG.info(
-        "Closing the Kafka connection from {}: {}: {}",
-        getClientHost(),
-        description,
-        cause.toString().replaceAll("\\p{Cntrl}", "?"));
+    REFUSALS.logEvent(
+        () ->
+            "Closing the Kafka connection from %s: %s: %s"
+                .formatted(getClientHost(), description, cause));
     LOG.debug("Cause", cause);
     close();
   }
@@ -174,14 +199,29 @@ public final class KafkaConnection {
     }
   }
 
-  /** Every request passes through here, so authentication and authorization belong here. */
   private void dispatchRequest(KafkaRequest request, ByteBuffer body) {
     ApiKeys apiKey = request.getHeader().apiKey();
+    if (authentication != null && !authentication.admitsRequest(apiKey)) {
+      throw new InvalidRequestException(apiKey + " needs a client certificate or a SASL login");
+    }
+    if (!getAuthorizer().isReady()) {
+      // A client retries after a disconnection, but treats a denial as fatal.
+      throw new InvalidRequestException("The node has not received the ACLs yet");
+    }
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
       ApiMessage data = apiKey.messageType.newRequest();
-      data.read(new ByteBufferAccessor(body), request.getVersion());
-      api.handler().handleRequest(request, data);
+      data.read(new ByteBufferAccessor(body.duplicate()), request.getVersion());
+      Errors denial = createGuard().checkRequest(apiKey, data);
+      if (denial == Errors.NONE) {
+        api.handler().handleRequest(request, data);
+      } else {
+        request.sendResponse(
+            AbstractRequest.parseRequest(apiKey, request.getVersion(), new ByteBufferAccessor(body))
+                .request
+                .getErrorResponse(denial.exception())
+                .data());
+      }
     } else if (apiKey == ApiKeys.API_VERSIONS) {
       new ApiVersionsHandler(loop).refuseVersion(request);
     } else {

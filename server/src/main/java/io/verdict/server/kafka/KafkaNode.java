@@ -33,6 +33,9 @@ public final class KafkaNode {
   public KafkaLoop startLoop(LoopContext context, @Nullable Broker broker) {
     KafkaLoop loop = new KafkaLoop(this, context, broker);
     loop.registerHandler(ApiKeys.API_VERSIONS, 0, 4, new ApiVersionsHandler(loop));
+    ClientAuthentication.registerHandlers(loop);
+    AclHandler.registerHandlers(loop);
+    ScramUserHandler.registerHandlers(loop);
     loop.registerHandler(ApiKeys.METADATA, 0, 13, new MetadataHandler(loop));
     loop.registerHandler(ApiKeys.FETCH, 4, 18, new FetchHandler(loop));
     loop.registerHandler(ApiKeys.LIST_OFFSETS, 1, 6, new ListOffsetsHandler(loop));

@@ -4,6 +4,8 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescription;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +34,9 @@ final class ListTransactionsHandler implements ApiHandler<ListTransactionsReques
     Set<Long> producerIds = new HashSet<>(data.producerIdFilters());
     Predicate<ProducerDescription> filter =
         producer ->
-            (states.isEmpty()
+            request.isAllowed(
+                    Operation.DESCRIBE, ResourceType.TRANSACTIONAL_ID, producer.transactionalId())
+                && (states.isEmpty()
                     || states.contains(DescribeTransactionsHandler.getStateName(producer)))
                 && (producerIds.isEmpty()
                     || producerIds.contains(producer.latestTransaction().producerId()));

@@ -5,6 +5,8 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.broker.Partition;
 import java.util.HashSet;
 import java.util.Objects;
@@ -49,7 +51,9 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       }
     }
     if (data.topics() == null || (request.getVersion() == 0 && data.topics().isEmpty())) {
-      metadata.getTopics().forEach(topic -> response.topics().add(describeTopic(metadata, topic)));
+      metadata.getTopics().stream()
+          .filter(topic -> mayDescribe(request, topic.name()))
+          .forEach(topic -> response.topics().add(describeTopic(metadata, topic)));
     } else {
       PendingResponse.checkPartCount(data.topics().size());
       // A topic is described once, so that repeating its name cannot multiply the response.
@@ -59,7 +63,15 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
             hasTopicName(requested)
                 ? metadata.getTopic(requested.name())
                 : metadata.getTopic(KafkaTypes.toJavaUuid(requested.topicId()));
-        if (topic == null) {
+        String name =
+            topic != null ? topic.name() : hasTopicName(requested) ? requested.name() : null;
+        if (name != null && !mayDescribe(request, name)) {
+          response
+              .topics()
+              .add(
+                  describeUnknownTopic(requested, request.getVersion())
+                      .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+        } else if (topic == null) {
           response.topics().add(describeUnknownTopic(requested, request.getVersion()));
         } else if (describedTopicIds.add(topic.topicId())) {
           response.topics().add(describeTopic(metadata, topic));
@@ -87,6 +99,10 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
             .mapToInt(BrokerMetadata::nodeId)
             .min()
             .orElse(-1);
+  }
+
+  private static boolean mayDescribe(KafkaRequest request, String topicName) {
+    return request.isAllowed(Operation.DESCRIBE, ResourceType.TOPIC, topicName);
   }
 
   private static boolean hasTopicName(MetadataRequestTopic topic) {

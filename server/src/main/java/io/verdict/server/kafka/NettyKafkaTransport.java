@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.verdict.protocol.netty.KafkaChannelHandler;
 import io.verdict.protocol.netty.NettyLoop;
+import io.verdict.protocol.security.Authenticator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -25,6 +26,8 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
   /** A partial frame up to this size is buffered even when the node's budget is exhausted. */
   private static final int GUARANTEED_FRAME_BYTES = 64 << 10;
 
+  private static final int MAX_ANONYMOUS_FRAME_BYTES = 4 << 10;
+
   private final KafkaNode node;
   private final Channel channel;
   private final NettyLoop loop;
@@ -35,12 +38,18 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.loop = loop;
     this.connection = node.openConnection(loopIndex, this);
+    Authenticator authenticator = loop.getAuthenticator();
+    if (connection != null && authenticator != null) {
+      connection.requireAuthentication(authenticator, loop.findCertificatePrincipal(channel));
+    }
   }
 
   public static KafkaChannelHandler createChannelHandler(KafkaNode node) {
     return (channel, loopIndex, loop) -> {
       NettyKafkaTransport transport = new NettyKafkaTransport(node, channel, loopIndex, loop);
-      channel.pipeline().addLast(new FrameDecoder(node.requestBudget), transport);
+      channel
+          .pipeline()
+          .addLast(new FrameDecoder(node.requestBudget, transport.connection), transport);
       if (transport.connection == null) {
         channel.close();
       }
@@ -126,17 +135,25 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
   /** Splits the stream into frames, and charges the partial frame to the node's budget. */
   private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
     private final MemoryBudget budget;
+    private final @Nullable KafkaConnection connection;
     private int reservedBytes;
 
-    FrameDecoder(MemoryBudget budget) {
+    FrameDecoder(MemoryBudget budget, @Nullable KafkaConnection connection) {
       super(Integer.BYTES + KafkaConnection.MAX_REQUEST_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
       this.budget = budget;
+      this.connection = connection;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
       super.channelRead(context, message);
       setReservedBytes(context.isRemoved() ? 0 : actualReadableBytes());
+      if (reservedBytes > MAX_ANONYMOUS_FRAME_BYTES
+          && connection != null
+          && connection.awaitsAuthentication()) {
+        throw new IllegalStateException(
+            "A request before authentication exceeds " + MAX_ANONYMOUS_FRAME_BYTES + " bytes");
+      }
       if (reservedBytes > GUARANTEED_FRAME_BYTES && budget.getAvailableBytes() < 0) {
         throw new IllegalStateException("The node's request buffers are full");
       }

@@ -2,6 +2,8 @@ package io.verdict.server.kafka;
 
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
 import java.util.Comparator;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
@@ -43,6 +45,21 @@ record PartitionKey(String topicName, Uuid topicId, int index) implements Compar
     return topicName.isEmpty() && findTopic(metadata) == null
         ? Errors.UNKNOWN_TOPIC_ID
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** Returns whether the client may use the topic. An unknown topic id reveals nothing. */
+  boolean isAllowed(KafkaRequest request, Operation operation, ClusterMetadata metadata) {
+    KafkaConnection connection = request.getConnection();
+    if (connection.getAuthorizer().isUnrestricted(connection.getPrincipal())) {
+      return true;
+    }
+    TopicMetadata topic = findTopic(metadata);
+    return (topic == null && topicName.isEmpty())
+        || connection
+                .createGuard()
+                .checkResource(
+                    operation, ResourceType.TOPIC, topic == null ? topicName : topic.name())
+            == Errors.NONE;
   }
 
   private @Nullable TopicMetadata findTopic(ClusterMetadata metadata) {

@@ -2,6 +2,8 @@ package io.verdict.server.kafka;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
@@ -85,6 +87,14 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       KafkaRequest request, ProduceRequestData data, PartitionKey key, int groupId, byte[] batch) {
     if (data.acks() < -1 || data.acks() > 1) {
       return new Result(Errors.INVALID_REQUIRED_ACKS, null);
+    }
+    if (data.transactionalId() != null
+        && !request.isAllowed(
+            Operation.WRITE, ResourceType.TRANSACTIONAL_ID, data.transactionalId())) {
+      return new Result(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, null);
+    }
+    if (!key.isAllowed(request, Operation.WRITE, loop.getMetadata())) {
+      return new Result(Errors.TOPIC_AUTHORIZATION_FAILED, null);
     }
     if (groupId == PartitionKey.NO_GROUP) {
       return new Result(key.getUnknownError(loop.getMetadata()), null);

@@ -1,6 +1,8 @@
 package io.verdict.server.runtime;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.message.ControllerMessage.ProtocolError;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
@@ -12,12 +14,10 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Routes the messages of all of one event loop's connections, accepted or opened, by type. */
 public final class MessageDispatcher implements ConnectionHandler {
-  private static final Logger LOG = LoggerFactory.getLogger(MessageDispatcher.class);
+  private static final ThrottledLog REFUSALS = new ThrottledLog(MessageDispatcher.class);
 
   private final Map<Class<?>, BiConsumer<Connection, Message>> handlers = new IdentityHashMap<>();
   private final List<Consumer<Connection>> openListeners = new ArrayList<>();
@@ -45,10 +45,7 @@ public final class MessageDispatcher implements ConnectionHandler {
     clientGuard = guard;
   }
 
-  /** Returns the message records that have a handler, in no particular order. */
-  public Set<Class<?>> getHandledTypes() {
-    return Set.copyOf(handlers.keySet());
-  }
+  
 
   public void addOpenListener(Consumer<Connection> listener) {
     openListeners.add(listener);
@@ -72,7 +69,9 @@ public final class MessageDispatcher implements ConnectionHandler {
         handler.accept(connection, message);
       }
     } else if (fromClient) {
-      LOG.info("Closing a client connection: unexpected {}", message.getClass().getSimpleName());
+      String detail = "This node does not accept " + message.getClass().getSimpleName();
+      REFUSALS.logEvent(() -> "Closing a client connection: " + detail);
+      connection.send(new ProtocolError(detail));
       connection.close();
     }
   }
