@@ -20,7 +20,11 @@ final class RawKafkaClient implements AutoCloseable {
   private int nextCorrelationId;
 
   RawKafkaClient(Address address) throws IOException {
-    socket = new Socket(address.host(), address.port());
+    this(new Socket(address.host(), address.port()));
+  }
+
+  RawKafkaClient(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout((int) StockClients.TIMEOUT.toMillis());
     input = new DataInputStream(socket.getInputStream());

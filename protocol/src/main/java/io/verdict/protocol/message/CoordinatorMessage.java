@@ -200,12 +200,12 @@ public sealed interface CoordinatorMessage extends Message {
    */
   @Tag(21)
   record DescribeProducers(long requestId, int shard, @Nullable String transactionalId)
-      implements CoordinatorMessage {}
+      implements CoordinatorMessage, NodeOnly {}
 
   /** Answers {@link DescribeProducers}. An unknown transactional id is left out. */
   @Tag(22)
   record ProducerDescriptions(long requestId, ErrorCode error, List<ProducerDescription> producers)
-      implements CoordinatorMessage {}
+      implements CoordinatorMessage, NodeOnly {}
 
   /** A broker asks whether a transaction is still undecided. */
   @Tag(23)

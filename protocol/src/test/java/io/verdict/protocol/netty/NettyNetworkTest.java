@@ -9,7 +9,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.StartupQuery;
 import io.verdict.protocol.net.Address;
@@ -191,7 +193,9 @@ class NettyNetworkTest {
       Handshake.Acceptance acceptance = (Handshake.Acceptance) exchangeHandshake(socket, 1, 99);
       assertThat(acceptance.wireVersion()).isEqualTo(Handshake.MAX_WIRE_VERSION);
       socket.getOutputStream().write(HexFormat.of().parseHex(hex));
-      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      byte[] frame = socket.getInputStream().readAllBytes();
+      assertThat(MessageCodec.INSTANCE.decode(frame, Integer.BYTES, frame.length - Integer.BYTES))
+          .isInstanceOf(ControllerMessage.ProtocolError.class);
     }
     connectAndSend(0, REQUEST);
     assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);

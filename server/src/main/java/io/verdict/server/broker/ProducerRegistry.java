@@ -86,8 +86,11 @@ final class ProducerRegistry {
       ProducerEpoch key, String principal, @Nullable Connection connection, long minCheckId) {
     Producer producer = producers.get(key);
     if (producer != null && producer.isFenced) {
-// A Kafka EndTxn goes on to read the outcome of a fenced epoch, which only its owner may.
-return producer.principal.equals(principal) ? ErrorCode.PRODUCER_FENCED : ErrorCode.NOT_AUTHORIZED; }
+      // A Kafka EndTxn goes on to read the outcome of a fenced epoch, which only its owner may.
+      return producer.principal.equals(principal)
+          ? ErrorCode.PRODUCER_FENCED
+          : ErrorCode.NOT_AUTHORIZED;
+    }
     if (producer == null || producer.checkId < minCheckId) {
       return null;
     }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -44,8 +43,6 @@ public final class MessageDispatcher implements ConnectionHandler {
   public void setClientGuard(BiPredicate<Connection, Message> guard) {
     clientGuard = guard;
   }
-
-  
 
   public void addOpenListener(Consumer<Connection> listener) {
     openListeners.add(listener);

@@ -19,6 +19,7 @@ import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
@@ -75,6 +76,8 @@ public final class MessageGuard {
         CloseProducer.class,
         AbortTransaction.class,
         GetTransactionStatus.class);
+    // The group coordinator checks the group, each topic and the producer epoch.
+    allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.
     allowAuthenticated(RefreshProducer.class);
     addTransactionRules();
@@ -92,7 +95,7 @@ public final class MessageGuard {
     return rule.test(connection, message);
   }
 
-  boolean hasRule(Class<?> messageType) {
+  public boolean hasRule(Class<?> messageType) {
     return rules.containsKey(messageType);
   }
 

@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
 import io.verdict.protocol.metadata.MetadataDelta.SetLeader;
 import io.verdict.protocol.metadata.MetadataDelta.SetReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
@@ -51,7 +52,7 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
   private void addVisiblePart(Change change, List<Change> changes) {
     if (change instanceof SetTopic set) {
       TopicMetadata topic = set.topic();
-      if (isAllowed(Operation.DESCRIBE, topic)) {
+      if (isVisible(topic)) {
         Map<String, String> configs =
             isAllowed(Operation.DESCRIBE_CONFIGS, topic) ? topic.configs() : Map.of();
         changes.add(
@@ -86,7 +87,12 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
   private boolean isVisible(int groupId) {
     PartitionMetadata partition = metadata.getPartition(groupId);
     TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
-    return topic != null && isAllowed(Operation.DESCRIBE, topic);
+    return topic != null && isVisible(topic);
+  }
+
+  /** A producer routes consumer offsets by the placement of the offsets topic. */
+  private boolean isVisible(TopicMetadata topic) {
+    return topic.name().equals(OffsetsTopic.NAME) || isAllowed(Operation.DESCRIBE, topic);
   }
 
   private boolean isAllowed(Operation operation, TopicMetadata topic) {
