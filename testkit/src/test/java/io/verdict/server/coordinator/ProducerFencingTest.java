@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
@@ -180,7 +182,18 @@ class ProducerFencingTest extends CoordinatorFixture {
     assertThat(checkProducer(broker).principal()).isEqualTo("User:alice");
     assertThat(
             cluster
-                .runCall(broker, caller -> caller.commitTransaction(id, null))
+                .runCall(
+                    broker,
+                    caller -> {
+                      // A node's commit is deferred until a partition inquires.
+                      var status = caller.commitTransaction(id, null);
+                      caller
+                          .getCluster()
+                          .sendToLeader(
+                              GroupIds.getShardGroupId(id.shard()),
+                              new InquireOutcome(GroupIds.FIRST_PARTITION, id, null));
+                      return status;
+                    })
                 .decision()
                 .isCommitted())
         .isTrue();
