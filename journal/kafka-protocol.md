@@ -40,4 +40,9 @@ The wrong assumption was that EndTxn follows all batches. The client never ends 
 
 ## Measurements
 
-The target for stock producers is not measured properly yet. One run of `workloads/checkout-serial` with `--driver kafka_producer`, on 3 controllers and 6 brokers, gave 1,400 to 4,100 txn/s per second of the run, while other work kept the 32 cores at a load average of 42 to 66.
+Two runs of `workloads/checkout-serial` with `--driver kafka_producer`: 600 stock producers, 3 controllers and 6 brokers. Other work shared the 32 cores, and Kafka was not run beside them, so they give no ratio.
+
+| Run | Load average | txn/s | Server CPU per transaction | History check |
+|---|---|---|---|---|
+| Before the deferred commit, 20 s | 42 to 66 | 1,400 to 3,600, by second | not reported | failed, as described above |
+| With it, 15 s | 23 to 108 | 2,395 | 1.06 ms | passed; the race did not occur |
