@@ -185,12 +185,16 @@ public final class Broker {
       }
       return;
     }
+    Partition partition = partitions.get(groupId);
     if (Arrays.stream(placement.replicaNodeIds())
         .noneMatch(nodeId -> nodeId == identity.nodeId())) {
-      deletePartition(groupId, ErrorCode.NOT_LEADER);
+      // A node is added again only in a later epoch. A replica that has seen one may already be a
+      // voter again; if it is not, that epoch's metadata deletes it.
+      if (partition == null || partition.getLeaderEpoch() <= placement.leaderEpoch()) {
+        deletePartition(groupId, ErrorCode.NOT_LEADER);
+      }
       return;
     }
-    Partition partition = partitions.get(groupId);
     if (partition == null) {
       partition = openPartition(groupId, placement.initialVoters());
     }

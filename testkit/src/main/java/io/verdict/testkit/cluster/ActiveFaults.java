@@ -62,7 +62,9 @@ final class ActiveFaults {
   }
 
   void endAllFaults() {
-    List.copyOf(faults).forEach(this::endFault);
+    while (!faults.isEmpty()) {
+      endFault(faults.get(0));
+    }
   }
 
   private void endFault(Fault fault) {
@@ -88,12 +90,17 @@ final class ActiveFaults {
     } else if (disruptionStartNanos == NONE) {
       disruptionStartNanos = Math.max(0, nowNanos - UPDATE_INTERVAL.toNanos());
     }
-    if (cluster.controllers.stream().filter(node -> !node.isAlive()).count() <= toleratedCount) {
+    if (cluster.controllers.stream().filter(this::wasDownSinceUpdate).count() <= toleratedCount) {
       endQuorumLoss();
     } else if (quorumLossStartNanos == NONE) {
       quorumLossStartNanos =
           Math.max(nowNanos, lastNetworkFaultNanos + MAX_MESSAGE_DELAY.toNanos());
     }
+  }
+
+  private boolean wasDownSinceUpdate(SimulatedNode node) {
+    return !node.isAlive()
+        && context.getNowNanos() - node.getStartNanos() > UPDATE_INTERVAL.toNanos();
   }
 
   void endIntervals() {

@@ -1,7 +1,9 @@
 package io.verdict.testkit.cluster;
 
+import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
@@ -75,6 +77,10 @@ final class FaultInjector {
     context.writeTrace("all faults end");
     faults.endAllFaults();
     crashMessageType = null;
+    // The request that ends a drain may have overtaken the one that started it.
+    cluster.getMetadata().getBrokers().stream()
+        .filter(BrokerMetadata::draining)
+        .forEach(broker -> submitOperation(new AdminOperation.DrainBroker(broker.nodeId(), false)));
     cluster.nodes.forEach(node -> node.disk.clearFaults());
     cluster.startNodes();
   }
@@ -168,7 +174,9 @@ final class FaultInjector {
       case CONTROLLER_CUT -> cutController(context.drawElement(cluster.controllers), duration);
       case LINK_DELAY -> delayLinks(node, duration);
       case MESSAGE_DELAY -> {
-        delayedMessageType = drawMessageType();
+        // Nodes that act on old metadata are a source of races of their own.
+        delayedMessageType =
+            context.drawEvent(0.3) ? ControllerMessage.MetadataUpdate.class : drawMessageType();
         faults.addDelayFault(duration, () -> delayedMessageType = null);
       }
       case CONNECTION_RESET -> network.resetConnections(context.drawElement(listHosts()));
@@ -181,7 +189,11 @@ final class FaultInjector {
                   faults.addLinkFault(
                       duration, List.of(), () -> network.isolateHost(producer.process.getHost())));
       case PRODUCER_REPLACEMENT -> workload.producers.openReplacement();
-      case REASSIGNMENT -> reassignPartition();
+      case REASSIGNMENT ->
+          reassignPartition(
+              context.drawEvent(0.3) ? Topics.TEMPORARY : context.drawElement(Topics.PERMANENT),
+              context.random.nextInt(cluster.plan.partitionCount()),
+              context.random.nextInt(1, 4));
       case DRAIN -> drainBroker(context.drawElement(cluster.brokers), duration);
       case TOPIC_RECREATION ->
           submitOperation(
@@ -296,17 +308,20 @@ final class FaultInjector {
     }
   }
 
-  private void reassignPartition() {
+  /** Moves a partition {@code moveCount} times in quick succession. */
+  private void reassignPartition(String topic, int partitionIndex, int moveCount) {
     List<SimulatedNode> candidates = new ArrayList<>(cluster.brokers);
     int[] targetIds = new int[SimulatedCluster.REPLICATION_FACTOR];
     Arrays.setAll(
         targetIds,
         index -> candidates.remove(context.random.nextInt(candidates.size())).getNodeId());
-    submitOperation(
-        new AdminOperation.ReassignPartition(
-            context.drawEvent(0.3) ? Topics.TEMPORARY : context.drawElement(Topics.PERMANENT),
-            context.random.nextInt(cluster.plan.partitionCount()),
-            targetIds));
+    submitOperation(new AdminOperation.ReassignPartition(topic, partitionIndex, targetIds));
+    if (moveCount > 1) {
+      faults.addFault(
+          context.drawDuration(100, 2_000),
+          List.of(),
+          () -> reassignPartition(topic, partitionIndex, moveCount - 1));
+    }
   }
 
   private void drainBroker(SimulatedNode broker, Duration duration) {

@@ -2,10 +2,13 @@ package io.verdict.testkit.cluster;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
+import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,7 +32,7 @@ final class SafetyMonitor {
   }
 
   /** How far one run of one replica has been compared. */
-  private record Cursor(Replica replica, long appliedIndex) {}
+  private record Cursor(SimulatedProcess process, Replica replica, long appliedIndex) {}
 
   SafetyMonitor(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -62,11 +65,31 @@ final class SafetyMonitor {
       GroupHistory group = groups.computeIfAbsent(groupId, unused -> new GroupHistory());
       for (SimulatedNode node : cluster.nodes) {
         Replica replica = node.findReplica(groupId);
+        if (replica == null || replica.getAppliedIndex() == 0) {
+          checkDeletion(group, node, groupId);
+        }
         if (replica != null) {
           checkLeader(group, node, replica);
           checkAppliedEntries(group, node, replica);
         }
       }
+    }
+  }
+
+  /** Checks that a running node has not deleted a replica that the current leader counts on. */
+  private void checkDeletion(GroupHistory group, SimulatedNode node, int groupId) {
+    Cursor cursor = group.cursorsByNodeId.remove(node.getNodeId());
+    if (cursor == null || cursor.appliedIndex() == 0 || !cursor.process().isAlive()) {
+      return;
+    }
+    SimulatedNode leader = cluster.findLeader(groupId);
+    Replica replica = leader == null ? null : leader.findReplica(groupId);
+    PartitionMetadata partition = cluster.getMetadata().getPartition(groupId);
+    if (replica != null
+        && partition != null
+        && replica.getTerm() >= partition.leaderEpoch()
+        && replica.getVoters().contains(new ReplicaId(node.getNodeId(), node.getDirectoryId()))) {
+      throw new AssertionError("A voter was deleted: groupId=%d on %s".formatted(groupId, node));
     }
   }
 
@@ -104,6 +127,7 @@ final class SafetyMonitor {
                 .formatted(replica.getGroupId(), index, entry.term(), node, expected.term()));
       }
     }
-    group.cursorsByNodeId.put(node.getNodeId(), new Cursor(replica, replica.getAppliedIndex()));
+    group.cursorsByNodeId.put(
+        node.getNodeId(), new Cursor(node.getProcess(), replica, replica.getAppliedIndex()));
   }
 }

@@ -2,7 +2,6 @@ package io.verdict.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -85,10 +84,11 @@ final class SimulatedCluster {
   /** Returns the latest metadata that any node has been seen with. */
   ClusterMetadata getMetadata() {
     for (SimulatedNode node : nodes) {
-      NodeLoop loop = node.findLoop(GroupIds.METADATA);
-      if (loop != null
-          && loop.context().cluster().getMetadata().getVersion() > latestMetadata.getVersion()) {
-        latestMetadata = loop.context().cluster().getMetadata();
+      for (NodeLoop loop : node.getLoops()) {
+        ClusterMetadata metadata = loop.context().cluster().getMetadata();
+        if (metadata.getVersion() > latestMetadata.getVersion()) {
+          latestMetadata = metadata;
+        }
       }
     }
     return latestMetadata;

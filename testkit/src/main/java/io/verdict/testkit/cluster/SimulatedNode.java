@@ -38,6 +38,7 @@ final class SimulatedNode {
   private Map<Long, SimulatedKeyValueStores> storesByDirectoryId = new TreeMap<>();
 
   private @Nullable SimulatedProcess process;
+  private long startNanos;
 
   private List<NodeLoop> loops = List.of();
 
@@ -72,6 +73,10 @@ final class SimulatedNode {
 
   SimulatedProcess getProcess() {
     return requireNonNull(process);
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   boolean isAlive() {
@@ -116,6 +121,7 @@ final class SimulatedNode {
     context.writeTrace("start %s, loopCount=%d", this, loopCount);
     SimulatedProcess started = context.simulator.startProcess(getHost(), loopCount);
     process = started;
+    startNanos = context.getNowNanos();
     loops = List.of();
     started.attachDisk(disk);
     started.setFatalErrorHandler(this::handleHalt);

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.testkit.history.Event;
@@ -13,6 +16,7 @@ import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -215,6 +219,37 @@ class FailureScenarioTest {
     }
 
     scenario.checkPromises();
+  }
+
+  @Test
+  void oldMetadataDoesNotDeleteReplicasThatHaveBecomeVotersAgain() {
+    Scenario scenario = Scenario.startCluster(3, 5, 1);
+    scenario.commitTransaction(scenario.openProducer());
+    moveFirstPartition(scenario, 5, 3, 4);
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof ControllerMessage.MetadataUpdate && target.matches("node[34]")
+                ? Duration.ofMillis(2_500).toNanos()
+                : 0);
+
+    moveFirstPartition(scenario, 5, 6, 7);
+    moveFirstPartition(scenario, 5, 3, 4);
+
+    scenario.runFor(Duration.ofSeconds(5));
+    scenario.checkPromises();
+  }
+
+  private static void moveFirstPartition(Scenario scenario, int... nodeIds) {
+    String topic = Topics.PERMANENT.get(0);
+    var operation = new AdminOperation.ReassignPartition(topic, 0, nodeIds);
+    scenario.simulation.workload.resolvers.get(0).performOperation(operation, ErrorCode.NONE);
+    int groupId = scenario.cluster.getMetadata().getTopic(topic).groupIds()[0];
+    scenario.waitUntil(
+        Duration.ofSeconds(5),
+        () ->
+            Arrays.equals(
+                scenario.cluster.getMetadata().getPartition(groupId).replicaNodeIds(), nodeIds));
   }
 
   @Test

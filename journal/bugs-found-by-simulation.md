@@ -1,0 +1,91 @@
+# Bugs found by simulating whole clusters
+
+Each component had passed its own randomized tests before whole nodes first ran under faults. In
+about 250,000 seeds no answer was wrong or changed. The bugs below lost a partition or availability.
+Seeds refer to the commit at which they failed.
+
+## 1. Old metadata deleted replicas that had become voters again
+
+**Seen** once in 190,000 seeds (62528): a partition had no leader for good, although all nodes ran.
+
+**Cause.** A partition moved from brokers 6 and 8, and back within a second. Their metadata lagged,
+so they still held their replicas, and the leader made those voters again. Then the older metadata
+arrived, and both deleted their replicas. Two of three voters were gone, with whatever only they had
+acknowledged. Generations did their job, so the recreated replicas did not vote with empty logs.
+
+**Fix.** A node is added again only in a later leader epoch, so a broker does not delete a replica
+whose term is above the epoch of the metadata that removes it. Test:
+`oldMetadataDoesNotDeleteReplicasThatHaveBecomeVotersAgain`.
+
+**Why it was so rare.** One deleted voter rejoins by itself and no check noticed; it took two at
+once. The simulation now fails on the first deleted voter, moves a partition several times in a row,
+and delays metadata more often than other messages.
+
+## 2. A founder that lost its disk stranded clients and brokers
+
+**Seen** in about 1 of 1,000 seeds (9012, 11123, 20097).
+
+**Cause.** The founder served as soon as it alone had stored the cluster id, about 100 ms before the
+other controllers asked for it. A client or broker that learned the id in that window kept it, while
+the wiped founder founded a second cluster.
+
+**Fix.** No node serves, and no broker joins, until a controller majority has stored the founding.
+Test: `founderThatLosesItsDiskLeavesNoNodeInAnotherCluster`.
+
+## 3. A reachable majority without the shard's leader gave no answer
+
+**Found** while deciding which partitions excuse a late resolution: the promise names a reachable
+majority, but clients and brokers sent only to the leader. If just that link is cut, the leader keeps
+its quorum and no election follows, so handles stayed unresolved and readers stayed blocked for as
+long as the cut lasted.
+
+**Fix.** While the leader shows no quorum, resolutions and inquiries go to any responsive controller,
+which forwards them (`RequestForwarder`). Commits are not forwarded: refusing them breaks no promise.
+Deposing a leader that some client cannot reach was rejected, because one client could then cause
+elections. Test: `resolvesAndReleasesReadersThroughAMajorityThatExcludesTheLeader`, and the fault
+`CONTROLLER_CUT`, which excuses no time limit.
+
+## 4. A corrupt segment head made records unreadable on its replica
+
+**Found** by reading the code after seed 11195. A head holds the aborted ranges before it, and other
+replicas cannot supply it because their segments begin elsewhere. The simulation hid this: its late
+reader read from any replica, while consumers read from the leader.
+
+**Fix.** The head is computed again from the previous segment (`HeadRebuilder`). Half of the seeds
+now read from leaders only. Test: `servesOnlyCommittedRecordsFromSegmentsWithCorruptHeads`.
+
+## 5. The load generator reported wrong offsets
+
+A retransmitted write may be acknowledged with `UNKNOWN_OFFSET`, which the history's digest treated
+as an offset: `WRONG_OFFSET` in 20% of the seeds, and in any benchmark with failovers.
+
+## Not fixed
+
+- **Corrupt entries that the other replicas have already expired** (seed 11195) cannot be repaired.
+  Reads of that range fail until retention removes it here too. The same holds for the head of the
+  oldest retained segment, which also keeps that replica from sending a snapshot meanwhile.
+- **Evidence dies with its witnesses' disks** (seed 6428). All three controllers had been replaced
+  one by one; then two were restored from copies made before that. Nobody knew those directory ids,
+  so the first copy joined as a new member. The second held evidence against the first, which set
+  its logs aside, and the majority was lost. This is a rollback without a witness, which the
+  guarantees exclude, so the simulation now discards a backup when another node is damaged.
+- **A delayed announcement counts from its arrival** (seeds 42197, 49025), so a network that holds
+  messages back postpones refusals by that delay, at most until the connection times out. Under such
+  faults the refusal check starts up to 5 s later; without them it is unchanged.
+
+## Failures that were the simulation's own
+
+- A worker slept through a disk stall that had been ended early (0.7% of the seeds).
+- A queue limit of 32 made a burst of several hundred resolutions take over 10 s. It is now 128.
+- The late reader made one read per 40 ms, too few for 600 small segments.
+- A controller that ran for 8 ms between two samples was recorded as certainly down (15219).
+- The request that ended a drain overtook the one that started it (2320).
+
+## Choices
+
+- **Readers call the broker's read interface**, not the Kafka layer, so that they can read from
+  deposed leaders and followers. The Kafka layer, groups, Netty and RocksDB are not simulated.
+- **The workload is not the load generator's**, which behaves like a careful application. This one
+  resolves handles and closes keys while their commits are in flight.
+- **Each seed enables a random subset of the faults**, since with all of them on the cluster rarely
+  gets far enough to meet a rare one.
