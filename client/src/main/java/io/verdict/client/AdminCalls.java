@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import java.util.Map;
 import io.verdict.client.AdminSession.Call;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
@@ -139,6 +140,15 @@ final class AdminCalls {
   }
 
   void getNodeStatus(Call<NodeMessage.NodeStatus> call, int nodeId) {
+    askNode(call, nodeId, NodeMessage.GetNodeStatus::new, response -> call.complete((NodeMessage.NodeStatus) response));
+  }
+
+  void recoverGroups(Call<List<NodeMessage.GroupWithoutMajority>> call, int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+    askNode(call, nodeId, requestId -> new NodeMessage.RecoverGroups(requestId, directoryIds, apply),
+        response -> call.complete(((NodeMessage.RecoveryReport) response).groups()));
+  }
+
+  private void askNode(Call<?> call, int nodeId, LongFunction<Message> createRequest, Consumer<Message> onResponse) {
     call.runWhen(
         "the controllers",
         () -> view.getMetadata().getVersion() > 0 || hasNode(nodeId),
@@ -151,8 +161,7 @@ final class AdminCalls {
               requestId,
               GroupIds.METADATA,
               nodeId,
-              new NodeMessage.GetNodeStatus(requestId),
-              response -> call.complete((NodeMessage.NodeStatus) response));
+createRequest.apply(requestId), onResponse);
         });
   }
 

@@ -182,6 +182,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(descriptions.requestId(), descriptions.error(), message);
     } else if (message instanceof ControllerMessage.AccessDescription access) {
       deliverResponse(access.requestId(), access.error(), message);
+    } else if (message instanceof NodeMessage.RecoveryReport report) {
+      deliverResponse(report.requestId(), report.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
       deliverResponse(status.requestId(), ErrorCode.NONE, message);
     }

@@ -258,6 +258,22 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.getNodeStatus(call, nodeId));
   }
 
+  /**
+   * One step of {@code verdict recover}: returns the groups of one node that have lost a majority
+   * of their disks. With {@code apply} they continue without them, which may lose committed data.
+   *
+   * @param directoryIds the directory id in the status of each running node
+   */
+  public List<NodeMessage.GroupWithoutMajority> recoverGroups(int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+    return awaitCall(() -> recoverGroupsAsync(nodeId, directoryIds, apply));
+  }
+
+  /** The asynchronous form of {@link #recoverGroups}. */
+  public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroupsAsync(int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+    Map<Integer, Long> copy = new TreeMap<>(directoryIds);
+    return startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, apply));
+  }
+
   /** Fails the calls in progress and releases the connections. */
   @Override
   public void close() {

@@ -1,5 +1,7 @@
 package io.verdict.protocol.message;
 
+import java.util.Map;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.net.Address;
@@ -17,9 +19,11 @@ public sealed interface NodeMessage extends Message {
    * Answers {@link GetNodeStatus}.
    *
    * @param cpuNanos user and system CPU time of the process since it started
+   * @param servingGroupCount the groups that it leads with a quorum
+   * @param underReplicatedGroupCount those of them with a missing or lagging replica
    */
   @Tag(2)
-  record NodeStatus(long requestId, int nodeId, long incarnationId, int loopCount, long cpuNanos)
+  record NodeStatus(long requestId, int nodeId, long directoryId, long incarnationId, int loopCount, long cpuNanos, int servingGroupCount, int underReplicatedGroupCount)
       implements NodeMessage {}
 
   /** A starting node asks what the receiver knows about the cluster and about the sender. */
@@ -47,6 +51,22 @@ public sealed interface NodeMessage extends Message {
   /** Answers {@link PositionChallenge}; a node that cannot confirm stops instead. */
   @Tag(7)
   record PositionConfirmation(Evidence evidence) implements NodeMessage, NodeOnly {}
+
+  /**
+   * An operator asks for the receiver's groups in which no majority of the voters can ever answer.
+   *
+   * @param directoryIds each running node's directory; a voter with another one is lost for good
+   * @param apply whether such groups continue without their lost voters
+   */
+  @Tag(8)
+  record RecoverGroups(long requestId, Map<Integer, Long> directoryIds, boolean apply) implements NodeMessage {}
+
+  /** Answers {@link RecoverGroups}. */
+  @Tag(9)
+  record RecoveryReport(long requestId, ErrorCode error, List<GroupWithoutMajority> groups) implements NodeMessage {}
+
+  /** A group whose replica on the sender survives, with a log up to {@code lastIndex}. */
+  record GroupWithoutMajority(int groupId, long lastIndex, List<Integer> lostNodeIds) {}
 
   /**
    * The facts that are fixed when a cluster is founded.

@@ -1,5 +1,6 @@
 package io.verdict.server.node;
 
+import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
@@ -183,16 +184,7 @@ public final class Node {
     LoopContext context =
         new LoopContext(identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer);
     DiscoveryHandler.register(context);
-    dispatcher.register(
-        GetNodeStatus.class,
-        (connection, request) ->
-            connection.send(
-                new NodeStatus(
-                    request.requestId(),
-                    identity.nodeId(),
-                    identity.incarnationId(),
-                    loops.size(),
-                    environment.cpuNanos().getAsLong())));
+    new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos()).registerHandlers();
     Witness witness =
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);

@@ -34,7 +34,6 @@ public final class ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
   private static final int MAX_LOOP_COUNT = 256;
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
   private final Node node;
 
@@ -93,18 +92,8 @@ public final class ServerProcess {
 
   /** Moves this node's leaderships to other nodes, so that its exit delays no client. */
   public void prepareExit() {
-    List<NodeLoop> loops = node.getServingLoops().getNow(List.of());
-    BrokerRegistration registration = loops.isEmpty() ? null : loops.get(0).registration();
-    if (registration != null) {
-      CountDownLatch handedOver = new CountDownLatch(1);
-      loops
-          .get(0)
-          .context()
-          .loop()
-          .execute(() -> registration.prepareShutdown(HANDOVER_TIMEOUT, handedOver::countDown));
-      if (!Uninterruptibles.awaitUninterruptibly(handedOver, HANDOVER_TIMEOUT)) {
-        LOG.warn("Leadership was not handed over within {} s", HANDOVER_TIMEOUT.toSeconds());
-      }
+    if (!LeadershipHandover.handOverLeaderships(node.getServingLoops().getNow(List.of()))) {
+      LOG.warn("Stopping before every leadership was handed over");
     }
     LOG.info("Stopped");
   }

@@ -22,6 +22,9 @@ final class Leader {
   /** Each group keeps this fraction of the uncommitted limit when stuck groups have used it up. */
   private static final int MIN_SHARE_DIVISOR = 1024;
 
+  /** The committed entries that a follower may lack under load and still count as caught up. */
+  private static final int MAX_HEALTHY_LAG = 256;
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -68,7 +71,7 @@ final class Leader {
   void start() {
     updateReplicators();
     // The first entry of a log tells the founding membership to replicas that join later.
-    if (termStartIndex == 1) {
+    if (termStartIndex == 1 || log.isMembershipOverridden()) {
       appendEntry(LogEntry.Type.MEMBERSHIP, log.getMembership().encode());
     } else {
       appendEntry(LogEntry.Type.NO_OP, EMPTY_PAYLOAD);
@@ -324,6 +327,18 @@ final class Leader {
         && replicator.getMatchIndex() >= Math.max(polledCommitIndex, termStartIndex);
   }
 
+  /** Returns whether the voters are the targets, and none lacks more than recent entries. */
+  boolean isFullyReplicated() {
+    return voter
+        && log.isMembershipCommitted()
+        && replicators.stream()
+            .allMatch(
+                replicator ->
+                    replicator.isVoter()
+                        && replicator.isHealthy()
+                        && replicator.getMatchIndex() >= Math.max(termStartIndex, log.getCommitIndex() - MAX_HEALTHY_LAG));
+  }
+
   private void changeMembership() {
     MembershipPlanner planner = new MembershipPlanner(log.getMembership(), replica.getTargetIds());
     planner.addNode(replica.getMember(), true, true);
@@ -336,11 +351,15 @@ final class Leader {
     membershipMayDiffer = !planner.isTargetReached();
     Membership next = membershipMayDiffer ? planner.planNextStep() : null;
     if (next != null) {
-      LOG.info("Changing membership: groupId={}, voters={}", replica.getGroupId(), next.voters());
-      appendEntry(LogEntry.Type.MEMBERSHIP, next.encode());
-      updateReplicators();
-      host.scheduleFlush(replica);
+      appendMembership(next);
     }
+  }
+
+  void appendMembership(Membership next) {
+    LOG.info("Changing membership: groupId={}, voters={}", replica.getGroupId(), next.voters());
+    appendEntry(LogEntry.Type.MEMBERSHIP, next.encode());
+    updateReplicators();
+    host.scheduleFlush(replica);
   }
 
   void close() {

@@ -1,5 +1,8 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
+import java.util.function.Predicate;
+import io.verdict.protocol.net.NodeIdentity;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -132,6 +135,60 @@ public final class RaftHost implements ReplicaHost {
    */
   public void deposeLeaders() {
     electedReplicas.forEach(RaftReplica::deposeLeader);
+  }
+
+  /** The groups that a loop leads with a quorum, and how many of them lack a caught-up voter. */
+  public record LeaderCounts(int servingCount, int underReplicatedCount) {}
+
+  public LeaderCounts countLeaders() {
+    int servingCount = 0;
+    int underReplicatedCount = 0;
+    for (RaftReplica replica : replicas.values()) {
+      if (replica.hasQuorum()) {
+        servingCount++;
+        underReplicatedCount += requireNonNull(replica.getLeader()).isFullyReplicated() ? 0 : 1;
+      }
+    }
+    return new LeaderCounts(servingCount, underReplicatedCount);
+  }
+
+  /** Starts to hand over each elected group that this loop leads. Returns whether there is one. */
+  public boolean transferElectedLeaderships() {
+    List<RaftReplica> leaders =
+        electedReplicas.stream()
+            .filter(replica -> replica.hasQuorum() && !replica.getPeerIds().isEmpty())
+            .toList();
+    leaders.forEach(replica -> replica.transferLeadership(NodeIdentity.NO_NODE));
+    return !leaders.isEmpty();
+  }
+
+  /**
+   * Returns the groups that have no majority without their lost voters. With
+   * {@code apply} they continue without those voters, which may lose committed entries.
+   *
+   * @param directoryIds the current directory of each node. A replaced directory never answers
+   *     again, so the lost voters cannot form a second group
+   */
+  public List<GroupWithoutMajority> recoverGroups(Map<Integer, Long> directoryIds, boolean apply) {
+    Predicate<Member> isLost =
+        voter -> directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
+    List<GroupWithoutMajority> groups = new ArrayList<>();
+    for (RaftReplica replica : replicas.values()) {
+      ReplicaLog log = replica.getReplicaLog();
+      for (Membership membership : List.of(log.getMembership(), log.getCommittedMembership())) {
+        if (membership.voters().contains(replica.getMember())
+            && !isLost.test(replica.getMember())
+            && !membership.hasMajority(isLost.negate())) {
+          List<Integer> lostNodeIds = membership.voters().stream().filter(isLost).map(Member::nodeId).toList();
+          groups.add(new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
+          if (apply) {
+            replica.removeLostVoters(isLost);
+          }
+          break;
+        }
+      }
+    }
+    return groups;
   }
 
   private void handleMessage(Connection connection, RaftMessage message) {

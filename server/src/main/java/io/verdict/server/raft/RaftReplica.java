@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import java.util.function.Predicate;
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
@@ -362,6 +363,13 @@ final class RaftReplica implements Replica, GroupLog.Owner {
                 action.run();
               }
             });
+  }
+
+  /** Removes voters without their consent. The survivors' best log then wins as usual. */
+  void removeLostVoters(Predicate<Member> isLost) {
+    if (getReplicaLog().overrideMembership(isLost) && leader != null) {
+      leader.appendMembership(getReplicaLog().getMembership());
+    }
   }
 
   void deposeLeader() {

@@ -1,5 +1,7 @@
 package io.verdict.server.raft;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.InvariantViolation;
@@ -29,6 +31,7 @@ final class ReplicaLog {
 
   private Membership committedMembership;
   private Membership membership;
+  private @Nullable Membership overridingMembership;
 
   /** The index of the latest membership, or any committed index if that one is committed. */
   private long membershipIndex;
@@ -106,6 +109,23 @@ final class ReplicaLog {
     return committedMembership;
   }
 
+  /**
+   * Removes voters in memory only, since survivors that appended this by themselves could disagree
+   * about one index and term. The next leader appends it. Returns whether anything changed.
+   */
+  boolean overrideMembership(Predicate<Member> isLost) {
+    List<Member> lostVoters = membership.voters().stream().filter(isLost).toList();
+    for (Member voter : lostVoters) {
+      membership = membership.removeVoter(voter, true);
+      overridingMembership = membership;
+    }
+    return !lostVoters.isEmpty();
+  }
+
+  boolean isMembershipOverridden() {
+    return membership.equals(overridingMembership);
+  }
+
   boolean isBacklogged() {
     StateMachine.ExternalState externalState = stateMachine.getExternalState();
     return host.getStore().isBacklogged()
@@ -180,6 +200,7 @@ final class ReplicaLog {
     if (entry.type() == LogEntry.Type.MEMBERSHIP) {
       membership = Membership.decode(entry.payload());
       membershipIndex = index;
+      overridingMembership = null;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.verdict.server.security;
 
+import io.verdict.protocol.message.NodeMessage.RecoverGroups;
+import io.verdict.protocol.message.NodeMessage.RecoveryReport;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
@@ -139,6 +141,10 @@ public final class MessageGuard {
           (principal, request) -> authorizeOnCluster(principal, INJECT_FAULTS),
           (request, error) -> new FaultStatus(0, 0, List.of(), error.name()));
     }
+    addRule(
+        RecoverGroups.class,
+        (principal, recover) -> authorizeOnCluster(principal, ALTER),
+        (recover, error) -> new RecoveryReport(recover.requestId(), error, List.of()));
     addRule(
         ListOpenTransactions.class,
         (principal, list) -> authorizeOnCluster(principal, DESCRIBE),

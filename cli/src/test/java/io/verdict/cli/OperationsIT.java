@@ -1,0 +1,142 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.server.node.NodeConfig.Role;
+import io.verdict.testkit.workload.Benchmark;
+import io.verdict.testkit.workload.BenchmarkOptions;
+import io.verdict.testkit.workload.BenchmarkReport;
+import io.verdict.testkit.workload.FaultSchedule;
+import io.verdict.testkit.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class OperationsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @Test
+  void rollingRestartFailsNoCheckout() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(3, 3)) {
+      runCheckouts(
+          cluster,
+          (runClock, history) -> {
+            for (LocalNode node : cluster.processes().nodes()) {
+              node.findProcess().orElseThrow().destroy();
+              node.waitForExit();
+              cluster.processes().startCluster();
+            }
+          });
+      assertThat(readLogs(cluster)).contains("the leader handed over", "LEADER_SHUTTING_DOWN");
+    }
+  }
+
+  @Test
+  void addingAndDrainingBrokersFailsNoCheckout() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
+      LocalCluster.Layout layout =
+          new LocalCluster.Layout(1, 4, cluster.processes().getNode(1).config().listener().port(), Map.of());
+      TestCluster grown = new TestCluster(cluster.directory(), LocalCluster.createNodes(cluster.directory(), layout));
+      try (VerdictAdmin admin = cluster.openAdmin()) {
+        runCheckouts(
+            cluster,
+            (runClock, history) -> {
+              grown.processes().startCluster();
+              assertThat(grown.runClientCommand("broker", "rebalance").exitCode()).isZero();
+              await().atMost(TIMEOUT).until(() -> countReplicas(admin, 5) > 0);
+              assertThat(grown.runClientCommand("broker", "drain", "2").exitCode()).isZero();
+              await().atMost(TIMEOUT).until(() -> countReplicas(admin, 2) == 0);
+              grown.processes().getNode(2).killProcess();
+            });
+        assertThat(countReplicas(admin, 5)).isEqualTo(12);
+      } finally {
+        grown.processes().killCluster();
+      }
+    }
+  }
+
+  @Test
+  void replacingEveryControllerDiskInTurnFailsNoCheckout() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(3, 3)) {
+      runCheckouts(
+          cluster,
+          (runClock, history) -> {
+            for (LocalNode node : cluster.processes().getNodes(Role.CONTROLLER)) {
+              replaceDisks(cluster, List.of(node.config().nodeId()));
+              assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
+            }
+          });
+    }
+  }
+
+  @Test
+  void recoversLostMajoritiesOnlyOnExplicitRequest() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(3, 3)) {
+      cluster.runClientCommand("topic", "create", "orders", "--partitions", "3");
+      assertThat(commitKey(cluster, "before").exitCode()).isZero();
+      assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
+      assertThat(cluster.runClientCommand("recover").output()).contains("No group has lost");
+
+      replaceDisks(cluster, List.of(1, 2, 4, 5));
+      await().atMost(TIMEOUT).until(() -> cluster.runClientCommand("recover").output().contains("Group 0 lost nodes [1, 2]"));
+      assertThat(cluster.runClientCommand("recover").output()).contains("may resolve as ABORTED", "Nothing changed");
+      assertThat(cluster.runClientCommand("health").exitCode()).isEqualTo(ExitCode.ERROR);
+
+      CommandResult recovery = cluster.runClientCommand("recover", "--accept-data-loss");
+      assertThat(recovery.output()).as(recovery.error()).contains("Recovered.");
+      assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
+      assertThat(commitKey(cluster, "before").output()).contains("duplicate: true");
+      assertThat(commitKey(cluster, "after").output()).contains("duplicate: false");
+      assertThat(cluster.runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end").output())
+          .containsOnlyOnce("before").containsOnlyOnce("after");
+    }
+  }
+
+  private static CommandResult commitKey(TestCluster cluster, String key) {
+    return cluster.runClientCommand("txn", "commit", "--key", key, "--record", "orders:k:" + key);
+  }
+
+  private static void replaceDisks(TestCluster cluster, List<Integer> nodeIds) throws IOException {
+    List<LocalNode> nodes = nodeIds.stream().map(cluster.processes()::getNode).toList();
+    nodes.forEach(LocalNode::killProcess);
+    for (LocalNode node : nodes) {
+      MoreFiles.deleteRecursively(node.getDataDirectory());
+      node.startProcess();
+      node.waitUntilListening();
+    }
+  }
+
+  private static long countReplicas(VerdictAdmin admin, int nodeId) {
+    return admin.listTopics().stream()
+        .flatMap(topic -> admin.describeTopic(topic).partitions().stream())
+        .filter(partition -> partition.replicaIds().contains(nodeId))
+        .count();
+  }
+
+  private static void runCheckouts(TestCluster cluster, FaultSchedule operations) throws Exception {
+    BenchmarkReport report =
+        Benchmark.runLeader(
+            Workload.readFile(Path.of("../workloads/demo"), Map.of("duration", "30s")),
+            BenchmarkOptions.createLocal(cluster.processes().getBootstrapServers(), cluster.directory().resolve("history")),
+            operations,
+            progress -> {});
+    assertThat(report.passed()).as(report.formatText()).isTrue();
+    assertThat(report.outcomes().failed()).as(report.formatText()).isZero();
+  }
+
+  private static String readLogs(TestCluster cluster) throws IOException {
+    StringBuilder logs = new StringBuilder();
+    for (LocalNode node : cluster.processes().nodes()) {
+      logs.append(Files.readString(node.getLogFile()));
+    }
+    return logs.toString();
+  }
+}

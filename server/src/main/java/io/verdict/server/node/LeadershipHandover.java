@@ -1,0 +1,48 @@
+package io.verdict.server.node;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.controller.BrokerRegistration;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Moves a node's leaderships to other nodes before it exits. */
+final class LeadershipHandover {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private LeadershipHandover() {}
+
+  /** Returns whether the handover completed within the timeout. */
+  static boolean handOverLeaderships(List<NodeLoop> loops) {
+    return CompletableFuture.allOf(
+            loops.stream().map(LeadershipHandover::startHandover).toArray(CompletableFuture[]::new))
+        .thenApply(unused -> true)
+        .completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static CompletableFuture<Void> startHandover(NodeLoop nodeLoop) {
+    CompletableFuture<Void> partitionsMoved = new CompletableFuture<>();
+    CompletableFuture<Void> electedGroupsMoved = new CompletableFuture<>();
+    EventLoop loop = nodeLoop.context().loop();
+    BrokerRegistration registration = nodeLoop.registration();
+    loop.execute(
+        () -> {
+          if (registration == null) {
+            partitionsMoved.complete(null);
+          } else {
+            registration.prepareShutdown(TIMEOUT, () -> partitionsMoved.complete(null));
+          }
+          loop.scheduleRepeating(
+              POLL_INTERVAL.toNanos(),
+              () -> {
+                if (!nodeLoop.raft().transferElectedLeaderships()) {
+                  electedGroupsMoved.complete(null);
+                }
+              });
+        });
+    return CompletableFuture.allOf(partitionsMoved, electedGroupsMoved);
+  }
+}
