@@ -3,7 +3,6 @@ package io.verdict.cli;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
-import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +49,7 @@ final class RecoverCommand implements Callable<Integer> {
           new Report(
               acceptDataLoss && !survivors.isEmpty(),
               survivors,
-nodes.unreachableNodeIds(),
+              nodes.unreachableNodeIds(),
               describeConsequences(survivors));
       if (report.recovered()) {
         recoverGroups(admin, directoryIds);
@@ -67,7 +64,8 @@ nodes.unreachableNodeIds(),
     List<Survivor> survivors = new ArrayList<>();
     for (int nodeId : directoryIds.keySet()) {
       for (GroupWithoutMajority group : admin.recoverGroups(nodeId, directoryIds, apply)) {
-        survivors.add(new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
+        survivors.add(
+            new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
       }
     }
     return survivors;
@@ -120,12 +118,16 @@ nodes.unreachableNodeIds(),
     }
     lines.addAll(report.consequences());
     if (!report.unreachableNodeIds().isEmpty()) {
-      lines.add("Nodes " + report.unreachableNodeIds() + " did not answer, and do not count as lost.");
+      lines.add(
+          "Nodes " + report.unreachableNodeIds() + " did not answer, and do not count as lost.");
     }
     if (report.survivors().isEmpty()) {
       lines.add("No group has lost a majority of its disks.");
     } else {
-      lines.add(report.recovered() ? "Recovered." : "Nothing changed; add --accept-data-loss to recover.");
+      lines.add(
+          report.recovered()
+              ? "Recovered."
+              : "Nothing changed; add --accept-data-loss to recover.");
     }
     return String.join("\n", lines);
   }

@@ -43,8 +43,11 @@ class OperationsIT {
   void addingAndDrainingBrokersFailsNoCheckout() throws Exception {
     try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
       LocalCluster.Layout layout =
-          new LocalCluster.Layout(1, 4, cluster.processes().getNode(1).config().listener().port(), Map.of());
-      TestCluster grown = new TestCluster(cluster.directory(), LocalCluster.createNodes(cluster.directory(), layout));
+          new LocalCluster.Layout(
+              1, 4, cluster.processes().getNode(1).config().listener().port(), Map.of());
+      TestCluster grown =
+          new TestCluster(
+              cluster.directory(), LocalCluster.createNodes(cluster.directory(), layout));
       try (VerdictAdmin admin = cluster.openAdmin()) {
         runCheckouts(
             cluster,
@@ -86,8 +89,16 @@ class OperationsIT {
       assertThat(cluster.runClientCommand("recover").output()).contains("No group has lost");
 
       replaceDisks(cluster, List.of(1, 2, 4, 5));
-      await().atMost(TIMEOUT).until(() -> cluster.runClientCommand("recover").output().contains("Group 0 lost nodes [1, 2]"));
-      assertThat(cluster.runClientCommand("recover").output()).contains("may resolve as ABORTED", "Nothing changed");
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  cluster
+                      .runClientCommand("recover")
+                      .output()
+                      .contains("Group 0 lost nodes [1, 2]"));
+      assertThat(cluster.runClientCommand("recover").output())
+          .contains("may resolve as ABORTED", "Nothing changed");
       assertThat(cluster.runClientCommand("health").exitCode()).isEqualTo(ExitCode.ERROR);
 
       CommandResult recovery = cluster.runClientCommand("recover", "--accept-data-loss");
@@ -95,8 +106,12 @@ class OperationsIT {
       assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
       assertThat(commitKey(cluster, "before").output()).contains("duplicate: true");
       assertThat(commitKey(cluster, "after").output()).contains("duplicate: false");
-      assertThat(cluster.runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end").output())
-          .containsOnlyOnce("before").containsOnlyOnce("after");
+      assertThat(
+              cluster
+                  .runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end")
+                  .output())
+          .containsOnlyOnce("before")
+          .containsOnlyOnce("after");
     }
   }
 
@@ -125,7 +140,8 @@ class OperationsIT {
     BenchmarkReport report =
         Benchmark.runLeader(
             Workload.readFile(Path.of("../workloads/demo"), Map.of("duration", "30s")),
-            BenchmarkOptions.createLocal(cluster.processes().getBootstrapServers(), cluster.directory().resolve("history")),
+            BenchmarkOptions.createLocal(
+                cluster.processes().getBootstrapServers(), cluster.directory().resolve("history")),
             operations,
             progress -> {});
     assertThat(report.passed()).as(report.formatText()).isTrue();

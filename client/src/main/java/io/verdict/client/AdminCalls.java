@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import java.util.Map;
 import io.verdict.client.AdminSession.Call;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -140,15 +140,27 @@ final class AdminCalls {
   }
 
   void getNodeStatus(Call<NodeMessage.NodeStatus> call, int nodeId) {
-    askNode(call, nodeId, NodeMessage.GetNodeStatus::new, response -> call.complete((NodeMessage.NodeStatus) response));
+    askNode(
+        call,
+        nodeId,
+        NodeMessage.GetNodeStatus::new,
+        response -> call.complete((NodeMessage.NodeStatus) response));
   }
 
-  void recoverGroups(Call<List<NodeMessage.GroupWithoutMajority>> call, int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
-    askNode(call, nodeId, requestId -> new NodeMessage.RecoverGroups(requestId, directoryIds, apply),
+  void recoverGroups(
+      Call<List<NodeMessage.GroupWithoutMajority>> call,
+      int nodeId,
+      Map<Integer, Long> directoryIds,
+      boolean apply) {
+    askNode(
+        call,
+        nodeId,
+        requestId -> new NodeMessage.RecoverGroups(requestId, directoryIds, apply),
         response -> call.complete(((NodeMessage.RecoveryReport) response).groups()));
   }
 
-  private void askNode(Call<?> call, int nodeId, LongFunction<Message> createRequest, Consumer<Message> onResponse) {
+  private void askNode(
+      Call<?> call, int nodeId, LongFunction<Message> createRequest, Consumer<Message> onResponse) {
     call.runWhen(
         "the controllers",
         () -> view.getMetadata().getVersion() > 0 || hasNode(nodeId),
@@ -158,10 +170,7 @@ final class AdminCalls {
           }
           long requestId = session.createRequestId();
           call.sendRequest(
-              requestId,
-              GroupIds.METADATA,
-              nodeId,
-createRequest.apply(requestId), onResponse);
+              requestId, GroupIds.METADATA, nodeId, createRequest.apply(requestId), onResponse);
         });
   }
 

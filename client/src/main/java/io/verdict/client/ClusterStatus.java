@@ -20,7 +20,8 @@ public record ClusterStatus(
     List<ClusterDescription.Controller> controllers,
     List<BrokerMetadata> brokers,
     Leader metadataLeader,
-    List<Leader> shardLeaders, int partitionCount) {
+    List<Leader> shardLeaders,
+    int partitionCount) {
   /**
    * The leader of the metadata log or of a shard.
    *
@@ -54,7 +55,8 @@ public record ClusterStatus(
         describeLeader(GroupIds.METADATA, view),
         IntStream.range(0, description.shardCount())
             .mapToObj(shard -> describeLeader(GroupIds.getShardGroupId(shard), view))
-            .toList(), view.getMetadata().getPartitions().size());
+            .toList(),
+        view.getMetadata().getPartitions().size());
   }
 
   private static Leader describeLeader(int groupId, ClusterView view) {

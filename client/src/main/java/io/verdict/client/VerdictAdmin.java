@@ -264,12 +264,14 @@ public final class VerdictAdmin implements AutoCloseable {
    *
    * @param directoryIds the directory id in the status of each running node
    */
-  public List<NodeMessage.GroupWithoutMajority> recoverGroups(int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+  public List<NodeMessage.GroupWithoutMajority> recoverGroups(
+      int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
     return awaitCall(() -> recoverGroupsAsync(nodeId, directoryIds, apply));
   }
 
   /** The asynchronous form of {@link #recoverGroups}. */
-  public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroupsAsync(int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+  public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroupsAsync(
+      int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
     Map<Integer, Long> copy = new TreeMap<>(directoryIds);
     return startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, apply));
   }

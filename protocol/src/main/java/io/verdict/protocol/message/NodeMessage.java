@@ -1,11 +1,11 @@
 package io.verdict.protocol.message;
 
-import java.util.Map;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.net.Address;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,15 @@ public sealed interface NodeMessage extends Message {
    * @param underReplicatedGroupCount those of them with a missing or lagging replica
    */
   @Tag(2)
-  record NodeStatus(long requestId, int nodeId, long directoryId, long incarnationId, int loopCount, long cpuNanos, int servingGroupCount, int underReplicatedGroupCount)
+  record NodeStatus(
+      long requestId,
+      int nodeId,
+      long directoryId,
+      long incarnationId,
+      int loopCount,
+      long cpuNanos,
+      int servingGroupCount,
+      int underReplicatedGroupCount)
       implements NodeMessage {}
 
   /** A starting node asks what the receiver knows about the cluster and about the sender. */
@@ -59,11 +67,13 @@ public sealed interface NodeMessage extends Message {
    * @param apply whether such groups continue without their lost voters
    */
   @Tag(8)
-  record RecoverGroups(long requestId, Map<Integer, Long> directoryIds, boolean apply) implements NodeMessage {}
+  record RecoverGroups(long requestId, Map<Integer, Long> directoryIds, boolean apply)
+      implements NodeMessage {}
 
   /** Answers {@link RecoverGroups}. */
   @Tag(9)
-  record RecoveryReport(long requestId, ErrorCode error, List<GroupWithoutMajority> groups) implements NodeMessage {}
+  record RecoveryReport(long requestId, ErrorCode error, List<GroupWithoutMajority> groups)
+      implements NodeMessage {}
 
   /** A group whose replica on the sender survives, with a log up to {@code lastIndex}. */
   record GroupWithoutMajority(int groupId, long lastIndex, List<Integer> lostNodeIds) {}

@@ -1,10 +1,7 @@
 package io.verdict.server.node;
 
-import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.message.NodeMessage.Founding;
-import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
-import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
@@ -184,7 +181,8 @@ public final class Node {
     LoopContext context =
         new LoopContext(identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer);
     DiscoveryHandler.register(context);
-    new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos()).registerHandlers();
+    new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos())
+        .registerHandlers();
     Witness witness =
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);

@@ -1,10 +1,8 @@
 package io.verdict.server.node;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.protocol.netty.NettyNetwork;
-import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.coordinator.RocksDbStoreFactory;
 import io.verdict.server.fault.FaultInjector;
@@ -20,9 +18,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -336,7 +336,8 @@ final class Leader {
                 replicator ->
                     replicator.isVoter()
                         && replicator.isHealthy()
-                        && replicator.getMatchIndex() >= Math.max(termStartIndex, log.getCommitIndex() - MAX_HEALTHY_LAG));
+                        && replicator.getMatchIndex()
+                            >= Math.max(termStartIndex, log.getCommitIndex() - MAX_HEALTHY_LAG));
   }
 
   private void changeMembership() {

@@ -1,14 +1,12 @@
 package io.verdict.server.raft;
 
-import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
-import java.util.function.Predicate;
-import io.verdict.protocol.net.NodeIdentity;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
@@ -17,6 +15,7 @@ import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -163,15 +163,16 @@ public final class RaftHost implements ReplicaHost {
   }
 
   /**
-   * Returns the groups that have no majority without their lost voters. With
-   * {@code apply} they continue without those voters, which may lose committed entries.
+   * Returns the groups that have no majority without their lost voters. With {@code apply} they
+   * continue without those voters, which may lose committed entries.
    *
    * @param directoryIds the current directory of each node. A replaced directory never answers
    *     again, so the lost voters cannot form a second group
    */
   public List<GroupWithoutMajority> recoverGroups(Map<Integer, Long> directoryIds, boolean apply) {
     Predicate<Member> isLost =
-        voter -> directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
+        voter ->
+            directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
     List<GroupWithoutMajority> groups = new ArrayList<>();
     for (RaftReplica replica : replicas.values()) {
       ReplicaLog log = replica.getReplicaLog();
@@ -179,8 +180,10 @@ public final class RaftHost implements ReplicaHost {
         if (membership.voters().contains(replica.getMember())
             && !isLost.test(replica.getMember())
             && !membership.hasMajority(isLost.negate())) {
-          List<Integer> lostNodeIds = membership.voters().stream().filter(isLost).map(Member::nodeId).toList();
-          groups.add(new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
+          List<Integer> lostNodeIds =
+              membership.voters().stream().filter(isLost).map(Member::nodeId).toList();
+          groups.add(
+              new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
           if (apply) {
             replica.removeLostVoters(isLost);
           }

@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-import java.util.function.Predicate;
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +26,7 @@ import io.verdict.protocol.net.Connection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

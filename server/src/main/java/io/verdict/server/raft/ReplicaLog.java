@@ -1,13 +1,13 @@
 package io.verdict.server.raft;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's log with its synced, committed and applied prefixes, and the membership in it. */
 final class ReplicaLog {

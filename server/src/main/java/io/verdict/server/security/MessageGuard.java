@@ -1,7 +1,5 @@
 package io.verdict.server.security;
 
-import io.verdict.protocol.message.NodeMessage.RecoverGroups;
-import io.verdict.protocol.message.NodeMessage.RecoveryReport;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
@@ -48,6 +46,8 @@ import io.verdict.protocol.message.FaultMessage.GetFaults;
 import io.verdict.protocol.message.FaultMessage.InjectFault;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
+import io.verdict.protocol.message.NodeMessage.RecoverGroups;
+import io.verdict.protocol.message.NodeMessage.RecoveryReport;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
