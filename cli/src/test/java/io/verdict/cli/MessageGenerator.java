@@ -109,7 +109,7 @@ record MessageGenerator(Random random, List<TransactionId> knownIds) {
     }
     return switch (type.getSimpleName()) {
       case "long" -> generateNumber(name);
-      case "int" -> (Object) (int) generateNumber(name);
+      case "int", "Integer" -> (Object) (int) generateNumber(name);
       case "double" -> (Object) random.nextDouble();
       case "boolean" -> random.nextBoolean();
       case "String" -> random.nextInt(3) == 0 ? "fuzz" : selectElement(STRINGS);

@@ -197,6 +197,34 @@ class NativeSecurityIT {
   }
 
   @Test
+  void authorizesARequestThatAFollowerForwards(@TempDir Path directory) throws Exception {
+    try (SecureCluster controllers = SecureCluster.startCluster(directory, 3, 0);
+        var producer = openProducer(controllers.createCertificateProperties("admin"))) {
+      controllers.waitForMetadata();
+      TransactionId id = producer.beginTransaction().getHandle().transactionId();
+      Message resolution = new AbortTransaction(id, new int[0], AbortReason.RESOLVED);
+      for (LocalNode node : controllers.cluster().processes().nodes()) {
+        try (RawNativeClient client =
+            new RawNativeClient(
+                node.config().listener(),
+                GroupIds.getShardGroupId(id.shard()),
+                controllers.createCertificateProperties("reader"),
+                null)) {
+          // A follower answers NOT_LEADER itself, and then relays the leader's answer.
+          await()
+              .until(
+                  () ->
+                      client
+                              .exchangeRequest(
+                                  resolution, CoordinatorMessage.TransactionStatus.class)
+                              .error()
+                          == NOT_AUTHORIZED);
+        }
+      }
+    }
+  }
+
+  @Test
   void separatesReadingFromResolving() throws IOException {
     Map<String, Object> support =
         secure.createUser(

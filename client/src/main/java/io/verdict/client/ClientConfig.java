@@ -81,7 +81,7 @@ final class ClientConfig {
           && !Credentials.isSecurityProperty(name)
           && !name.matches("((key|value)\\.)?serializer\\..+")) {
         throw new IllegalArgumentException(
-            "Unknown client property '%s'; the accepted properties are security.protocol, ssl.*, sasl.mechanism, sasl.jaas.config and %s"
+            "Unknown client property '%s'; the accepted properties are %s, security.protocol, ssl.*, sasl.mechanism and sasl.jaas.config"
                 .formatted(entry.getKey(), new TreeSet<>(DEFINITION.names())));
       }
       if (entry.getValue() != null && properties.put(name, entry.getValue()) != null) {

@@ -200,12 +200,12 @@ public sealed interface CoordinatorMessage extends Message {
    */
   @Tag(21)
   record DescribeProducers(long requestId, int shard, @Nullable String transactionalId)
-      implements CoordinatorMessage, NodeOnly {}
+      implements CoordinatorMessage {}
 
   /** Answers {@link DescribeProducers}. An unknown transactional id is left out. */
   @Tag(22)
   record ProducerDescriptions(long requestId, ErrorCode error, List<ProducerDescription> producers)
-      implements CoordinatorMessage, NodeOnly {}
+      implements CoordinatorMessage {}
 
   /** A broker asks whether a transaction is still undecided. */
   @Tag(23)
@@ -235,9 +235,10 @@ public sealed interface CoordinatorMessage extends Message {
    * Carries a resolution or an inquiry from a controller to the shard's leader.
    *
    * @param requesterId names the connection on which the controller received {@code message}
+   * @param clientPrincipal the client that the leader must authorize, or null for a node
    */
   @Tag(25)
-  record ForwardedRequest(long requesterId, byte[] message)
+  record ForwardedRequest(long requesterId, @Nullable String clientPrincipal, byte[] message)
       implements CoordinatorMessage, NodeOnly {}
 
   /** Carries the answer to a {@link ForwardedRequest}. */

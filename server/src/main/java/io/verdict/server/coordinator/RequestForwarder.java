@@ -12,6 +12,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relays resolutions and inquiries between a shard's leader and requesters that reach only other
@@ -30,7 +31,7 @@ final class RequestForwarder {
         ForwardedRequest.class,
         (connection, request) ->
             dispatcher.onMessage(
-                new RelayedConnection(connection, request.requesterId()),
+                new RelayedConnection(connection, request.requesterId(), request.clientPrincipal()),
                 MessageCodec.INSTANCE.decode(request.message())));
     dispatcher.register(ForwardedResponse.class, (connection, response) -> relayResponse(response));
     dispatcher.addCloseListener((connection, reason) -> requesterIds.remove(connection));
@@ -50,7 +51,12 @@ final class RequestForwarder {
     Connection leader = cluster.getConnection(leaderId, groupId);
     if (leader != null && leader.isWritable()) {
       long requesterId = requesterIds.computeIfAbsent(requester, unused -> nextRequesterId++);
-      leader.send(new ForwardedRequest(requesterId, MessageCodec.INSTANCE.encode(request)));
+      Peer peer = requester.getPeer();
+      leader.send(
+          new ForwardedRequest(
+              requesterId,
+              peer.node() == null ? peer.principal() : null,
+              MessageCodec.INSTANCE.encode(request)));
     }
   }
 
@@ -62,7 +68,8 @@ final class RequestForwarder {
   }
 
   /** The leader's end of the path to one requester, through the controller at {@code relay}. */
-  private record RelayedConnection(Connection relay, long requesterId) implements Connection {
+  private record RelayedConnection(
+      Connection relay, long requesterId, @Nullable String clientPrincipal) implements Connection {
     @Override
     public void send(Message message) {
       relay.send(new ForwardedResponse(requesterId, MessageCodec.INSTANCE.encode(message)));
@@ -78,9 +85,13 @@ final class RequestForwarder {
       return relay.isWritable();
     }
 
+    /** A client must not acquire the permissions of the node that relays its request. */
     @Override
     public Peer getPeer() {
-      return relay.getPeer();
+      Peer peer = relay.getPeer();
+      return clientPrincipal == null
+          ? peer
+          : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount());
     }
 
     @Override

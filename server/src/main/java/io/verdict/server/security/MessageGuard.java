@@ -31,11 +31,13 @@ import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
@@ -102,6 +104,14 @@ public final class MessageGuard {
   }
 
   private void addTransactionRules() {
+    addRule(
+        DescribeProducers.class,
+        (principal, describe) ->
+            describe.transactionalId() == null
+                ? authorizeOnCluster(principal, DESCRIBE)
+                : authorizer.authorizeRequest(
+                    principal, DESCRIBE, TRANSACTIONAL_ID, describe.transactionalId()),
+        (describe, error) -> new ProducerDescriptions(describe.requestId(), error, List.of()));
     addRule(
         OpenProducer.class,
         this::authorizeOpen,

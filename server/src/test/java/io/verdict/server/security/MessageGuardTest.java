@@ -34,6 +34,7 @@ class MessageGuardTest {
             "OpenProducerResponse",
             "OpenTransactionList",
             "Pong",
+            "ProducerDescriptions",
             "ProtocolError",
             "TransactionStatus",
             "WriteOffsetsResponse",
