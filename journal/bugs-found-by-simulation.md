@@ -19,7 +19,7 @@ whose term is above the epoch of the metadata that removes it. Test:
 
 **Why it was so rare.** One deleted voter rejoins by itself and no check noticed; it took two at
 once. The simulation now fails on the first deleted voter, moves a partition several times in a row,
-and delays metadata more often than other messages.
+and delays metadata more often than other messages. The bug, planted again, now fails seed 79.
 
 ## 2. A founder that lost its disk stranded clients and brokers
 
@@ -43,7 +43,9 @@ long as the cut lasted.
 which forwards them (`RequestForwarder`). Commits are not forwarded: refusing them breaks no promise.
 Deposing a leader that some client cannot reach was rejected, because one client could then cause
 elections. Test: `resolvesAndReleasesReadersThroughAMajorityThatExcludesTheLeader`, and the fault
-`CONTROLLER_CUT`, which excuses no time limit.
+`CONTROLLER_CUT`, which excuses no time limit. Planted again, this bug survived several hundred
+seeds, because overlapping faults excused nearly every 10 s interval. Some seeds now have one long
+fault at a time, and seed 62 catches it.
 
 ## 4. A corrupt segment head made records unreadable on its replica
 

@@ -30,6 +30,10 @@ final class FaultInjector {
   private final List<FaultKind> kinds = new ArrayList<>();
   private final double maxIntervalMillis;
   private final double maxDurationMillis;
+
+  /** Whether each fault lasts alone for longer than the time limits, which it then tests. */
+  private final boolean isSequential;
+
   private final Set<Integer> restartingNodeIds = new TreeSet<>();
 
   /** The message types seen so far, which faults can aim at. */
@@ -57,13 +61,18 @@ final class FaultInjector {
     }
     maxIntervalMillis = context.drawElement(List.of(1_000.0, 4_000.0, 15_000.0));
     maxDurationMillis = context.drawElement(List.of(2_000.0, 8_000.0, 30_000.0));
+    isSequential = context.drawEvent(0.15);
     network.setDelay(Duration.ofNanos(20_000), context.drawDuration(0.1, 50));
     context.writeTrace("faults: %s", kinds);
   }
 
   /** Injects one fault, or ends all of them, and then lets some time pass. */
   void runStep() {
-    if (context.drawEvent(maxIntervalMillis < 2_000 ? 0.03 : 0.1)) {
+    if (isSequential) {
+      Duration duration = context.drawDuration(12_000, 25_000);
+      injectFault(context.drawElement(kinds), drawNode(), duration);
+      runFor(duration);
+    } else if (context.drawEvent(maxIntervalMillis < 2_000 ? 0.03 : 0.1)) {
       endAllFaults();
       runFor(context.drawDuration(1_000, 6_000));
     } else {
@@ -119,7 +128,7 @@ final class FaultInjector {
     for (SimulatedNode node : cluster.nodes) {
       if (!node.isAlive() && restartingNodeIds.add(node.getNodeId())) {
         faults.addFault(
-            context.drawDuration(5, maxDurationMillis),
+            isSequential ? Duration.ofSeconds(12) : context.drawDuration(5, maxDurationMillis),
             List.of(),
             () -> {
               restartingNodeIds.remove(node.getNodeId());
