@@ -108,7 +108,7 @@ record MessageGenerator(Random random, List<TransactionId> knownIds) {
       return array;
     }
     return switch (type.getSimpleName()) {
-      case "long" -> generateNumber(name);
+      case "long", "Long" -> generateNumber(name);
       case "int", "Integer" -> (Object) (int) generateNumber(name);
       case "double" -> (Object) random.nextDouble();
       case "boolean" -> random.nextBoolean();

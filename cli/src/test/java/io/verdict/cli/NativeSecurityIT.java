@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.server.node.NodeConfig.Role;
 import static io.verdict.protocol.ErrorCode.NOT_AUTHORIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -198,12 +199,12 @@ class NativeSecurityIT {
 
   @Test
   void authorizesARequestThatAFollowerForwards(@TempDir Path directory) throws Exception {
-    try (SecureCluster controllers = SecureCluster.startCluster(directory, 3, 0);
+    try (SecureCluster controllers = SecureCluster.startCluster(directory, 3, 1);
         var producer = openProducer(controllers.createCertificateProperties("admin"))) {
       controllers.waitForMetadata();
       TransactionId id = producer.beginTransaction().getHandle().transactionId();
       Message resolution = new AbortTransaction(id, new int[0], AbortReason.RESOLVED);
-      for (LocalNode node : controllers.cluster().processes().nodes()) {
+      for (LocalNode node : controllers.cluster().processes().getNodes(Role.CONTROLLER)) {
         try (RawNativeClient client =
             new RawNativeClient(
                 node.config().listener(),

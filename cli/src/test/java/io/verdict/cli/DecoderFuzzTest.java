@@ -1,0 +1,91 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.ClassPath;
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.MalformedDataException;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Fuzzes every codec of the server and the protocol: messages, log entries and snapshots. */
+class DecoderFuzzTest {
+  private static final int INPUT_COUNT = 20_000;
+
+  private final Random random = new Random(Long.getLong("fuzz.seed", 1));
+
+  @Test
+  void decodesOrThrowsMalformedData() throws IOException, IllegalAccessException {
+    Map<String, Codec<?>> codecs = findCodecs();
+    assertThat(codecs).containsKeys("Handshake.CODEC", "MessageCodec.INSTANCE", "MetadataRecord.CODEC");
+    codecs.forEach((name, codec) -> assertThat(fuzzCodec(codec)).as("Inputs that %s accepted", name).isPositive());
+  }
+
+  /** Mutates accepted inputs too, which reaches nested fields. Returns how many were accepted. */
+  private <T> int fuzzCodec(Codec<T> codec) {
+    List<byte[]> accepted = new ArrayList<>();
+    for (int count = 0; count < INPUT_COUNT; count++) {
+      byte[] parent = accepted.isEmpty() || random.nextInt(4) == 0 ? new byte[0] : accepted.get(random.nextInt(accepted.size()));
+      byte[] input = Arrays.copyOf(parent, Math.max(0, parent.length + random.nextInt(parent.length == 0 ? 64 : 8) - 2));
+      for (int changeCount = random.nextInt(4); changeCount > 0 && input.length > 0; changeCount--) {
+        int index = random.nextBoolean() ? random.nextInt(Math.min(2, input.length)) : random.nextInt(input.length);
+        input[index] = (byte) (random.nextBoolean() ? random.nextInt(4) : random.nextInt());
+      }
+      T value = decodeInput(codec, input);
+      if (value != null) {
+        byte[] encoded = codec.encode(value);
+        assertThat(codec.encode(codec.decode(encoded))).isEqualTo(encoded);
+        accepted.add(input);
+      }
+    }
+    return accepted.size();
+  }
+
+  private static <T> @Nullable T decodeInput(Codec<T> codec, byte[] input) {
+    try {
+      return codec.decode(input);
+    } catch (MalformedDataException expected) {
+      return null;
+    }
+  }
+
+  private static Map<String, Codec<?>> findCodecs() throws IOException, IllegalAccessException {
+    Map<String, Codec<?>> codecs = new TreeMap<>();
+    for (ClassPath.ClassInfo info : ClassPath.from(Codec.class.getClassLoader()).getAllClasses()) {
+      if (!info.getName().matches("io\\.verdict\\.(protocol|server)\\..*")) {
+        continue;
+      }
+      for (Field field : info.load().getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers()) && field.getType().getSimpleName().endsWith("Codec")) {
+          field.setAccessible(true);
+          addCodecs(info.getSimpleName() + "." + field.getName(), field.get(null), codecs);
+        }
+      }
+    }
+    return codecs;
+  }
+
+  /** Adds a codec, or the one inside a wrapper that prepends a format version. */
+  private static void addCodecs(String name, Object holder, Map<String, Codec<?>> codecs) throws IllegalAccessException {
+    if (holder instanceof Codec<?> codec) {
+      codecs.put(name, codec);
+      return;
+    }
+    for (Field field : holder.getClass().getDeclaredFields()) {
+      if (field.getType() == Codec.class) {
+        field.setAccessible(true);
+        codecs.put(name, (Codec<?>) field.get(holder));
+      }
+    }
+  }
+}
