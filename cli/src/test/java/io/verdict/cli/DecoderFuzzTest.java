@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -27,18 +26,31 @@ class DecoderFuzzTest {
   @Test
   void decodesOrThrowsMalformedData() throws IOException, IllegalAccessException {
     Map<String, Codec<?>> codecs = findCodecs();
-    assertThat(codecs).containsKeys("Handshake.CODEC", "MessageCodec.INSTANCE", "MetadataRecord.CODEC");
-    codecs.forEach((name, codec) -> assertThat(fuzzCodec(codec)).as("Inputs that %s accepted", name).isPositive());
+    assertThat(codecs)
+        .containsKeys("Handshake.CODEC", "MessageCodec.INSTANCE", "MetadataRecord.CODEC");
+    codecs.forEach(
+        (name, codec) ->
+            assertThat(fuzzCodec(codec)).as("Inputs that %s accepted", name).isPositive());
   }
 
   /** Mutates accepted inputs too, which reaches nested fields. Returns how many were accepted. */
   private <T> int fuzzCodec(Codec<T> codec) {
     List<byte[]> accepted = new ArrayList<>();
     for (int count = 0; count < INPUT_COUNT; count++) {
-      byte[] parent = accepted.isEmpty() || random.nextInt(4) == 0 ? new byte[0] : accepted.get(random.nextInt(accepted.size()));
-      byte[] input = Arrays.copyOf(parent, Math.max(0, parent.length + random.nextInt(parent.length == 0 ? 64 : 8) - 2));
-      for (int changeCount = random.nextInt(4); changeCount > 0 && input.length > 0; changeCount--) {
-        int index = random.nextBoolean() ? random.nextInt(Math.min(2, input.length)) : random.nextInt(input.length);
+      byte[] parent =
+          accepted.isEmpty() || random.nextInt(4) == 0
+              ? new byte[0]
+              : accepted.get(random.nextInt(accepted.size()));
+      byte[] input =
+          Arrays.copyOf(
+              parent, Math.max(0, parent.length + random.nextInt(parent.length == 0 ? 64 : 8) - 2));
+      for (int changeCount = random.nextInt(4);
+          changeCount > 0 && input.length > 0;
+          changeCount--) {
+        int index =
+            random.nextBoolean()
+                ? random.nextInt(Math.min(2, input.length))
+                : random.nextInt(input.length);
         input[index] = (byte) (random.nextBoolean() ? random.nextInt(4) : random.nextInt());
       }
       T value = decodeInput(codec, input);
@@ -66,7 +78,8 @@ class DecoderFuzzTest {
         continue;
       }
       for (Field field : info.load().getDeclaredFields()) {
-        if (Modifier.isStatic(field.getModifiers()) && field.getType().getSimpleName().endsWith("Codec")) {
+        if (Modifier.isStatic(field.getModifiers())
+            && field.getType().getSimpleName().endsWith("Codec")) {
           field.setAccessible(true);
           addCodecs(info.getSimpleName() + "." + field.getName(), field.get(null), codecs);
         }
@@ -76,7 +89,8 @@ class DecoderFuzzTest {
   }
 
   /** Adds a codec, or the one inside a wrapper that prepends a format version. */
-  private static void addCodecs(String name, Object holder, Map<String, Codec<?>> codecs) throws IllegalAccessException {
+  private static void addCodecs(String name, Object holder, Map<String, Codec<?>> codecs)
+      throws IllegalAccessException {
     if (holder instanceof Codec<?> codec) {
       codecs.put(name, codec);
       return;

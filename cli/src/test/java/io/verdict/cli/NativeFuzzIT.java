@@ -163,12 +163,12 @@ class NativeFuzzIT {
       throws IOException {
     try (RawNativeClient client =
         new RawNativeClient(node.config().listener(), 0, Map.of(), null)) {
-      // An admin request is an fsync, and may delete the partitions that the others need.
+      // Each admin request costs an fsync.
       int count =
           type == AdminRequest.class ? MESSAGES_PER_CONNECTION / 5 : MESSAGES_PER_CONNECTION;
       for (int index = 0; index < count; index++) {
         Message message = generator.generateMessage(type);
-        if (message != null) {
+        if (message != null && !deletesTargetTopic(message)) {
           client.sendMessage(message);
         }
       }
@@ -183,6 +183,11 @@ class NativeFuzzIT {
       } while (!(event instanceof Pong || event instanceof Closure));
     }
     checkNodes();
+  }
+
+  private static boolean deletesTargetTopic(Message message) {
+    return message instanceof AdminRequest request
+        && request.operation().equals(new AdminOperation.DeleteTopic("fuzz"));
   }
 
   private static List<Class<? extends Message>> listRequestTypes() throws IOException {

@@ -1,6 +1,5 @@
 package io.verdict.cli;
 
-import io.verdict.server.node.NodeConfig.Role;
 import static io.verdict.protocol.ErrorCode.NOT_AUTHORIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,6 +35,7 @@ import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.verdict.protocol.netty;
 
-import java.nio.ByteBuffer;
-import java.net.SocketTimeoutException;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +29,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -212,20 +212,25 @@ class NettyNetworkTest {
     }
   }
 
-  @Test void closesClientWhosePartialFrameExceedsTheNodeLimit() throws Exception {
-server.setClientLimits(new ClientLimits(10, 10_000));
-try (Socket socket = new Socket(address.host(), address.port())) {
-exchangeHandshake(socket, 1, 1);
-socket.getOutputStream().write(ByteBuffer.allocate(30_000).putInt(1 << 20).array());
-assertThat(socket.getInputStream().read()).isEqualTo(-1); }
-// The closed connection's bytes are released, so a frame below the limit still fits.
-try (Socket socket = new Socket(address.host(), address.port())) {
-exchangeHandshake(socket, 1, 1);
-socket.getOutputStream().write(ByteBuffer.allocate(20_000).putInt(1 << 20).array());
-socket.setSoTimeout(300);
-assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class); } }
+  @Test
+  void closesClientWhosePartialFrameExceedsTheNodeLimit() throws Exception {
+    server.setClientLimits(new ClientLimits(10, 10_000));
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      exchangeHandshake(socket, 1, 1);
+      socket.getOutputStream().write(ByteBuffer.allocate(30_000).putInt(1 << 20).array());
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    // The closed connection's bytes are released, so a frame below the limit still fits.
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      exchangeHandshake(socket, 1, 1);
+      socket.getOutputStream().write(ByteBuffer.allocate(20_000).putInt(1 << 20).array());
+      socket.setSoTimeout(300);
+      assertThatThrownBy(() -> socket.getInputStream().read())
+          .isInstanceOf(SocketTimeoutException.class);
+    }
+  }
 
-@Test
+  @Test
   void boundsSendBufferWhenReceiverStopsReading() throws Exception {
     Connection connection = connectAndSend(0);
     clientHandler.peers.take();

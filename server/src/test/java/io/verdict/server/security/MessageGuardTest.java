@@ -36,6 +36,7 @@ class MessageGuardTest {
             "Pong",
             "ProducerDescriptions",
             "ProtocolError",
+            "RecoveryReport",
             "TransactionStatus",
             "WriteOffsetsResponse",
             "WriteResponse");

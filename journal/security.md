@@ -1,0 +1,38 @@
+# Security and hostile input
+
+## Problem
+
+Any connection could claim a `NodeIdentity` and then send Raft messages, and any client could abort any transaction. One port serves three kinds of peer, and resolution has to work with a controller majority alone.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who is a node | a certificate whose principal is in `node.principals`, checked at both ends | Any certificate of the authority: then every client with one is a node. A second port: doubles the addresses. A certificate per node id: nodes trust each other's log entries anyway |
+| Where SCRAM runs | in the transport's handshake, with Kafka's SCRAM classes | As messages: every handler would see unauthenticated peers |
+| Where ACLs live | the metadata log, which every loop already follows, so a decision is a local look-up and needs no broker | Asking the controller per request |
+| The resource of a resolution | the principal that owns the transaction | The cluster: every producer that must resolve its own `UNKNOWN` could abort everyone's transactions. The transactional id: optional, and known only at the home shard |
+| Filtering a client's metadata | by the current ACLs; a delta that changes topics or ACLs is crossed by a snapshot | A filtered image per principal: memory for each, to save rare snapshots |
+| Kafka authorization | one table that refuses a whole request; per element only where clients batch unrelated work | Per element everywhere, as Kafka does: a check in each handler, and nothing to enumerate in a test |
+| An exception in a native handler | still halts the node | Catching it: the state machine may be half changed. Input is validated first, and fuzzed |
+
+A node that has no metadata yet denies with a retriable error, or disconnects a Kafka client. A plain denial would turn each restart into fatal client errors.
+
+Handshake cryptography and the client's PBKDF2 run off the event loops, so that a burst of reconnects does not delay heartbeats. This was not measured against running them on the loops.
+
+## Bugs found
+
+All by reading, except where a test is named.
+
+- `AbortTransaction` and `GetTransactionStatus` had no owner check; only commit, write and close had.
+- Forwarding a resolution through a follower was added while the owner check was being written. The leader then saw a node as the requester, so any authenticated client could abort any transaction by asking a follower. The forwarded request now carries the client's principal. `MessageGuardTest` could not see this, because the new messages were `NodeOnly`.
+- A broker answered `PRODUCER_FENCED` before it compared the principal, and EndTxn reads the outcome after that answer. Another principal could read the outcomes of closed epochs.
+- `MessageGuardTest` found `DescribeProducers` without a rule. My first fix made it `NodeOnly`, which broke the admin client that had just begun to use it.
+- The frame limit for clients first applied to every `NettyNetwork`, which `NettyNetworkTest` caught. It is now part of a node's limits.
+
+Hazards in the libraries, avoided: Kafka's SCRAM and JAAS parsers quote their input in errors, and Netty's `NotSslRecordException` dumps it, so those messages are replaced. The delegation-token callback is a subclass of the credential callback. SCRAM tokens are capped because the parser's regular expressions recurse per character.
+
+## Fuzzing
+
+`NativeFuzzIT` builds every client request by reflection from boundary values and live ids, sends it to real nodes, restarts them and commits. Its first version deleted its own topic before any write; an assertion that writes reach the log exposed that. `DecoderFuzzTest` mutates input for every codec. Neither is coverage-guided.
+
