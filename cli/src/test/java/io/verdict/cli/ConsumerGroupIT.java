@@ -122,7 +122,7 @@ class ConsumerGroupIT {
             .withThrowableThat()
             .withCauseInstanceOf(GroupNotEmptyException.class);
       } finally {
-        coordinator.startProcess();
+        cluster.processes().startCluster();
       }
       first.commitSync();
       pollUntil(List.of(first), values, () -> first.assignment().size() == 4);

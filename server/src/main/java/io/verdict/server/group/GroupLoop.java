@@ -147,7 +147,7 @@ final class GroupLoop {
   private <T> void runOperation(
       int groupId, Reply<T> reply, BiConsumer<PartitionCoordinator, Reply<T>> operation) {
     Partition partition = kafka.getPartition(groupId);
-    if (partition == null || !partition.isLeader()) {
+    if (partition == null || !partition.isLeader() || !partition.getReplica().hasQuorum()) {
       reply.sendError(Errors.NOT_COORDINATOR);
       return;
     }
@@ -204,6 +204,7 @@ final class GroupLoop {
     long nowNanos = kafka.getEventLoop().getMonotonicNanos();
     // A closed coordinator of this leader epoch may have left writes that are still uncommitted.
     if (factory == null
+        || !partition.getReplica().hasQuorum()
         || log.getNextOffset() != partition.getLogEndOffset()
         || nowNanos < earliestLoadNanos) {
       return null;

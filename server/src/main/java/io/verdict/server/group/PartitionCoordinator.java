@@ -47,6 +47,8 @@ final class PartitionCoordinator {
   /** The state machine drops a waiting request without an answer if its member sends another. */
   private static final long DEFERRED_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final long QUORUM_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final LoopContext context;
   private final Partition partition;
   private final int leaderEpoch;
@@ -56,6 +58,7 @@ final class PartitionCoordinator {
   private final PendingTransactions transactions;
   private final GroupCoordinatorShard groups;
   private final Set<CompletableFuture<?>> deferredResponses = new LinkedHashSet<>();
+  private final EventLoop.Timer quorumTimer;
   private TopicCatalog topics;
   private long lastSnapshotEpoch;
   private boolean isLoaded;
@@ -81,6 +84,7 @@ final class PartitionCoordinator {
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, timers);
     this.topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
+    this.quorumTimer = context.loop().scheduleRepeating(QUORUM_CHECK_NANOS, this::checkQuorum);
     keyedLog.setOutcomeListener(this::applyOutcome);
   }
 
@@ -120,6 +124,7 @@ final class PartitionCoordinator {
       return;
     }
     isClosed = true;
+    quorumTimer.cancel();
     timers.close();
     transactions.close();
     log.close();
@@ -235,6 +240,13 @@ final class PartitionCoordinator {
     }
   }
 
+  /** An isolated leader never hears of its successor, and its clients must look for that one. */
+  private void checkQuorum() {
+    if (!partition.getReplica().hasQuorum()) {
+      close();
+    }
+  }
+
   private void deleteOffsets(List<DeletedTopic> deletedTopics) {
     if (!deletedTopics.isEmpty()) {
       timers.schedule(
@@ -303,6 +315,10 @@ final class PartitionCoordinator {
       }
       if (result != null && result.appendFuture() != null) {
         result.appendFuture().completeExceptionally(e);
+      }
+      // These records are already applied. The future undoes only a classic group's single record.
+      if (result != null && !result.replayRecords() && result.records().size() > 1) {
+        close();
       }
       sendAfterCommit(reply.errorFactory().apply(ApiError.fromThrowable(e)), reply);
       return;

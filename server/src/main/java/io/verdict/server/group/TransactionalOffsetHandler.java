@@ -1,5 +1,6 @@
 package io.verdict.server.group;
 
+import com.google.common.base.Ascii;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
@@ -32,6 +33,8 @@ import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 final class TransactionalOffsetHandler {
   /** Selects the error codes that Kafka's state machine reports for a native request. */
   private static final int NATIVE_API_VERSION = 6;
+
+  private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
   private final GroupLoop loop;
 
@@ -189,7 +192,7 @@ final class TransactionalOffsetHandler {
           return new WriteOffsetsResponse(
               requestId,
               code,
-              "%s for %s-%d".formatted(error, topic.name(), partition.partitionIndex()));
+              "%s for %s-%d".formatted(error, Ascii.truncate(topic.name(), MAX_TOPIC_NAME_LENGTH, "..."), partition.partitionIndex()));
         }
       }
     }

@@ -81,7 +81,6 @@ class GroupCoordinatorTest {
         fixture.sendRequest(isolated, new DescribeGroupsRequestData().setGroups(List.of(GROUP)), 5);
     fixture.waitForOtherCoordinator(isolated);
     assertThat(fixture.waitForStableOffset()).isEqualTo(1);
-    fixture.simulator.getNetwork().healLinks();
 
     short expected = Errors.NOT_COORDINATOR.code();
     assertThat(fixture.awaitResult(staleFetch).errorCode()).isEqualTo(expected);

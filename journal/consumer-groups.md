@@ -1,0 +1,68 @@
+# Consumer groups
+
+## Problem
+
+Downstream services are stock consumers in groups, and some commit offsets inside transactions.
+Group membership is not this product's idea, and Kafka's implementation of it is 11,000 lines. It
+must not cost the checkout anything, on a machine that runs 65 JVMs.
+
+## What to embed
+
+| Option | Threads | Jars | Verdict's simulator | |
+|---|---|---|---|---|
+| Write our own | 0 | 0 | yes | both protocols, static members, migration and assignors to get right |
+| `GroupCoordinatorService` | 6 or more per broker | 19 | no | the plan |
+| `GroupCoordinatorShard` | 1, which only loads classes | 9 | yes, but member ids are random | chosen |
+
+The service was the plan until its host interface was read against ours. `PartitionWriter.append`
+is synchronous and runs on the service's threads, while a partition is confined to its event loop,
+so every append would have been a blocking hand-off. It writes its own marker batches and keys
+transactions on (producer id, 16-bit epoch). It takes Kafka's concrete `MetadataImage`.
+
+One layer down, `GroupCoordinatorShard` is a state machine without I/O: an operation returns records
+and a response, and timers, time and metadata are interfaces. `PartitionCoordinator` runs it on the
+partition's loop. The price is the request validation that the service does, about 60 lines, and an
+internal API whose version is pinned. The gain beyond threads: the races below are simulator tests
+that run in 4 s in all.
+
+Kafka's runtime rolls the state back when an append fails. Ours refuses an operation before it runs
+if the log would refuse it, and otherwise closes and reloads, so there is no rollback path to test.
+
+## Keeping the log bounded
+
+There is no compactor. Every replica keeps the latest record of each key in its partition state, so
+it is in every snapshot, and ordinary size retention deletes the segments. A new leader loads from
+memory. The state is limited to 32 MiB per partition, because every checkpoint may copy it.
+
+## A delayed TxnOffsetCommit
+
+T1 commits offset 10, T2 commits 20, and a copy of T1's request arrives. The partition would reopen
+T1, inquire, hear "committed", and move the offset back to 10. The request has no sequence number.
+
+| Option | Why not |
+|---|---|
+| Keep each producer's last transaction in the partition | native transactions end out of order, and the state needs its own eviction protocol |
+| Order by Kafka's correlation id | some clients count it per connection |
+| Ask the shard with `GetTransactionStatus` | its response has no request id, so a delayed "open" could answer a later question |
+| Ask the shard with a request id, once per transaction | chosen; one round trip to a confirmed leader, off the checkout's path |
+
+Asking is not enough. If T1 is committed but still pending in the partition, nothing is asked, and
+its copy would be appended after T2's record and win. So a pending transaction never writes the same
+offset twice. A test that withholds the outcomes covers this.
+
+## Native offsets
+
+They are buffered and written with the commit, in parallel with the records. So there is one request
+per transaction and group, nothing to order, and the generation is checked as late as possible.
+Concurrent transactions add a hazard that Kafka does not have: T1 (offset 10) aborts, T2 (offset 20)
+commits, and T1's input is lost. The client aborts T2 instead.
+
+## Failures
+
+- Every KIP-848 join failed with `UNKNOWN_SERVER_ERROR`: the library sorts the list of racks that
+  the host returns, and ours was immutable. The simulator tests had used only classic groups.
+- kafkajs never reached a lag of zero on a log that ends with aborted records. The guess was the
+  control batch that covers the gap; its source shows that it commits after a batch without messages
+  only if `autoCommitThreshold` or `autoCommitInterval` is set.
+- `bench` considered a group drained when each member had read its own assignment, which is empty
+  during a rebalance. It now waits for the group's committed offsets.
