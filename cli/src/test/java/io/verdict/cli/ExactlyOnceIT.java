@@ -1,5 +1,8 @@
 package io.verdict.cli;
 
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -58,6 +61,7 @@ class ExactlyOnceIT {
           LocalNode coordinator = cluster.processes().getNode(findCoordinator(admin));
           coordinator.killProcess();
           workers[round % 2].destroyForcibly().waitFor();
+          removeMembers(admin);
           workers[round % 2] = startWorker(cluster, protocol, round % 2);
           readUntil(reader, copied, () -> copied.size() >= firstIndex + RECORDS_PER_ROUND / 2);
           coordinator.startProcess();
@@ -103,6 +107,12 @@ class ExactlyOnceIT {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Saves the killed worker's session timeout, and makes the other one a zombie. */
+  private static void removeMembers(Admin admin) {
+    await().atMost(TIMEOUT).pollInSameThread().ignoreExceptionsInstanceOf(ExecutionException.class)
+        .untilAsserted(() -> admin.removeMembersFromConsumerGroup(CopyWorker.GROUP, new RemoveMembersFromConsumerGroupOptions()).all().get());
   }
 
   private static int findCoordinator(Admin admin) throws Exception {

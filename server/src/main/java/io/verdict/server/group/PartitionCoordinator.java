@@ -310,7 +310,7 @@ final class PartitionCoordinator {
               : transactions.removeDuplicates(transactionId, result.records());
       batches = log.encodeBatches(records, result.isAtomic(), context.loop().getWallClockMillis());
     } catch (RuntimeException e) {
-      if (!(e instanceof ApiException)) {
+      if (Errors.forException(e) == Errors.UNKNOWN_SERVER_ERROR) {
         LOG.warn("A group operation failed on groupId={}", partition.getGroupId(), e);
       }
       if (result != null && result.appendFuture() != null) {
