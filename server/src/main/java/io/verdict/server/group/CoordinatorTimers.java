@@ -20,7 +20,8 @@ final class CoordinatorTimers
   private static final long RETRY_BACKOFF_MILLIS = 500;
 
   private final EventLoop loop;
-  private final OperationExecutor executor;
+  private final SessionTracker sessions;
+ private final OperationExecutor executor;
   private final Map<String, EventLoop.Timer> timers = new HashMap<>();
   private boolean isClosed;
 
@@ -32,7 +33,7 @@ final class CoordinatorTimers
         Consumer<Errors> onFailure);
   }
 
-  CoordinatorTimers(EventLoop loop, OperationExecutor executor) {
+  CoordinatorTimers(EventLoop loop, SessionTracker sessions, OperationExecutor executor) { this.sessions = sessions;
     this.loop = loop;
     this.executor = executor;
   }
@@ -60,7 +61,7 @@ final class CoordinatorTimers
       timers.put(
           key,
           loop.schedule(
-              Math.max(0, unit.toNanos(delay)),
+              sessions.startTimer(key, Math.max(0, unit.toNanos(delay))),
               () -> runOperation(key, retry, retryBackoffMillis, operation)));
     }
   }
@@ -92,8 +93,7 @@ final class CoordinatorTimers
   public void cancel(String key) {
     EventLoop.Timer timer = timers.remove(key);
     if (timer != null) {
-      timer.cancel();
-    }
+      timer.cancel(); sessions.endTimer(key); }
   }
 
   @Override
@@ -115,8 +115,7 @@ final class CoordinatorTimers
       boolean retry,
       long retryBackoffMillis,
       TimeoutOperation<CoordinatorRecord> operation) {
-    timers.remove(key);
-    executor.executeOperation(
+    timers.remove(key); sessions.endTimer(key); executor.executeOperation(
         groups -> operation.generateRecords(),
         error -> {
           if ((retry || error == Errors.COORDINATOR_NOT_AVAILABLE) && !isScheduled(key)) {

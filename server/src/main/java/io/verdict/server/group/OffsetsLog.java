@@ -1,5 +1,8 @@
 package io.verdict.server.group;
 
+import java.util.Arrays;
+import java.util.Objects;
+
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.OffsetsTopic;
@@ -64,21 +67,28 @@ final class OffsetsLog {
   }
 
   /** Visits, in offset order, the latest record of each key and then the unstable ones. */
-  void replayRecords(RecordVisitor visitor) {
+  void replayRecords(RecordVisitor visitor, SessionTracker sessions) {
     for (KeyedRecord record : log.listRecords()) {
-      visitor.visitRecord(
-          record.offset(),
-          null,
-          SERDE.deserialize(ByteBuffer.wrap(record.key()), ByteBuffer.wrap(record.value())));
+      replayRecord(record.offset(), null, record.key(), record.value(), visitor, sessions);
     }
     for (UnstableBatch batch : log.listUnstableBatches()) {
       for (var record : MemoryRecords.readableRecords(batch.batch()).records()) {
-        visitor.visitRecord(
-            record.offset(),
-            batch.openTransactionId(),
-            SERDE.deserialize(record.key(), record.value()));
+        replayRecord(record.offset(), batch.openTransactionId(), Utils.toArray(record.key()), Utils.toNullableArray(record.value()), visitor, sessions);
       }
     }
+  }
+
+  private static void replayRecord(long offset, @Nullable TransactionId openTransactionId, byte[] key, byte @Nullable [] value, RecordVisitor visitor, SessionTracker sessions) {
+    if (Arrays.equals(key, SessionTracker.RECORD_KEY)) {
+      sessions.restoreCheckpoint(Objects.requireNonNull(value));
+    } else {
+      visitor.visitRecord(offset, openTransactionId, SERDE.deserialize(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
+    }
+  }
+
+  void appendCheckpoint(byte[] checkpoint, long timestampMillis) {
+    SimpleRecord record = new SimpleRecord(Math.max(0, timestampMillis), SessionTracker.RECORD_KEY, checkpoint);
+    appendBatch(Utils.toArray(MemoryRecords.withRecords(Compression.NONE, record).buffer()), null, 0);
   }
 
   /**

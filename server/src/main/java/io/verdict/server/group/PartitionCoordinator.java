@@ -47,18 +47,19 @@ final class PartitionCoordinator {
   /** The state machine drops a waiting request without an answer if its member sends another. */
   private static final long DEFERRED_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private static final long QUORUM_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext context;
   private final Partition partition;
   private final int leaderEpoch;
   private final SnapshotRegistry snapshots = new SnapshotRegistry(new LogContext());
   private final OffsetsLog log;
-  private final CoordinatorTimers timers;
+  private final SessionTracker sessions;
+ private final CoordinatorTimers timers;
   private final PendingTransactions transactions;
   private final GroupCoordinatorShard groups;
   private final Set<CompletableFuture<?>> deferredResponses = new LinkedHashSet<>();
-  private final EventLoop.Timer quorumTimer;
+  private final EventLoop.Timer maintenanceTimer;
   private TopicCatalog topics;
   private long lastSnapshotEpoch;
   private boolean isLoaded;
@@ -80,11 +81,12 @@ final class PartitionCoordinator {
     this.partition = partition;
     this.leaderEpoch = partition.getLeaderEpoch();
     this.log = new OffsetsLog(keyedLog, this::close);
-    this.timers = new CoordinatorTimers(context.loop(), this::executeInternalWrite);
+    this.sessions = new SessionTracker(context.loop());
+ this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, timers);
     this.topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
-    this.quorumTimer = context.loop().scheduleRepeating(QUORUM_CHECK_NANOS, this::checkQuorum);
+    this.maintenanceTimer = context.loop().scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     keyedLog.setOutcomeListener(this::applyOutcome);
   }
 
@@ -101,8 +103,9 @@ final class PartitionCoordinator {
               && topics.topicMetadata(value.topicId()).isEmpty()) {
             deletedTopics.add(new DeletedTopic(value.topicId(), key.topic()));
           }
-        });
-    groups.onLoaded(topics);
+        }, sessions);
+ groups.onLoaded(topics);
+ sessions.finishLoading();
     isLoaded = true;
     deleteOffsets(List.copyOf(deletedTopics));
   }
@@ -124,7 +127,7 @@ final class PartitionCoordinator {
       return;
     }
     isClosed = true;
-    quorumTimer.cancel();
+    maintenanceTimer.cancel();
     timers.close();
     transactions.close();
     log.close();
@@ -240,10 +243,16 @@ final class PartitionCoordinator {
     }
   }
 
-  /** An isolated leader never hears of its successor, and its clients must look for that one. */
-  private void checkQuorum() {
-    if (!partition.getReplica().hasQuorum()) {
+  private void runMaintenance() {
+    ErrorCode error = partition.getReplica().getAppendError();
+    if (!isActive() || error == ErrorCode.NO_QUORUM) {
+      // An isolated leader never hears of its successor, and its clients must look for that one.
       close();
+    } else if (error == ErrorCode.NONE) {
+      byte[] checkpoint = sessions.pollCheckpoint();
+      if (checkpoint != null) {
+        log.appendCheckpoint(checkpoint, context.loop().getWallClockMillis());
+      }
     }
   }
 

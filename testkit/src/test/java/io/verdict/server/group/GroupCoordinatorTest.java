@@ -1,5 +1,8 @@
 package io.verdict.server.group;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static io.verdict.server.group.GroupFixture.GROUP;
 import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +89,29 @@ class GroupCoordinatorTest {
     assertThat(fixture.awaitResult(staleFetch).errorCode()).isEqualTo(expected);
     assertThat(GroupFixture.getErrorCode(fixture.awaitResult(commit))).isEqualTo(expected);
     assertThat(fixture.awaitResult(description).groups().get(0).errorCode()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresDeadMemberAlthoughCoordinatorsChangeFasterThanItsSession(boolean isClassic) {
+    if (isClassic) {
+      fixture.joinGroup(45_000);
+    } else {
+      ConsumerGroupHeartbeatRequestData join = new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP).setMemberId("dead").setRebalanceTimeoutMs(1_000).setSubscribedTopicNames(List.of(TOPIC)).setTopicPartitions(List.of());
+      assertThat(fixture.callCoordinator(join, 1, ConsumerGroupHeartbeatResponseData::errorCode).errorCode()).isZero();
+    }
+    // Only an empty group accepts offsets from outside.
+    OffsetCommitRequestData commit = GroupFixture.createCommit(TOPIC, 1, "");
+
+    for (int round = 1; round <= 5; round++) {
+      fixture.simulator.runFor(Duration.ofSeconds(11));
+      if (round <= 3) {
+        assertThat(fixture.commitOffset(commit)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+      }
+      fixture.failOverCoordinator();
+    }
+
+    assertThat(fixture.commitOffset(commit)).isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -248,12 +248,14 @@ final class GroupFixture {
   }
 
   /** Joins as the only member, which requires that earlier members have left or expired. */
-  Member joinGroup() {
+  Member joinGroup() { return joinGroup(10_000); }
+
+ Member joinGroup(int sessionTimeoutMillis) {
     JoinGroupRequestData join =
         new JoinGroupRequestData()
             .setGroupId(GROUP)
             .setProtocolType("test")
-            .setSessionTimeoutMs(10_000)
+            .setSessionTimeoutMs(sessionTimeoutMillis)
             .setRebalanceTimeoutMs(1_000);
     join.protocols().add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[0]));
     JoinGroupResponseData joined = callCoordinator(join, 3, JoinGroupResponseData::errorCode);
