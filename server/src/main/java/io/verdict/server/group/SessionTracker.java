@@ -65,7 +65,7 @@ final class SessionTracker {
 
   /** Returns the delay that the timer must use instead of {@code delayNanos}. */
   long startTimer(String key, long delayNanos) {
-    if (delayNanos <= SILENCE_NANOS || !mayBeSession(key)) {
+    if (delayNanos <= SILENCE_NANOS || !isSessionTimer(key)) {
       return delayNanos;
     }
     long nowNanos = clock.getMonotonicNanos();
@@ -109,11 +109,9 @@ final class SessionTracker {
     return CODEC.encode(new Checkpoint.Version1(remainingNanos));
   }
 
-  /** Excludes the other timers that loading starts. Those that it does not start are harmless. */
-  private static boolean mayBeSession(String key) {
+  /** Recognizes the session timers of KIP-848 members and of classic members. */
+  private static boolean isSessionTimer(String key) {
     return key.length() <= MAX_KEY_LENGTH
-        && !key.startsWith("rebalance-timeout-")
-        && !key.equals("expire-group-metadata")
-        && !key.equals("group-size-counter");
+        && (key.startsWith("session-timeout-") || key.startsWith("heartbeat-"));
   }
 }
