@@ -57,6 +57,23 @@ per transaction and group, nothing to order, and the generation is checked as la
 Concurrent transactions add a hazard that Kafka does not have: T1 (offset 10) aborts, T2 (offset 20)
 commits, and T1's input is lost. The client aborts T2 instead.
 
+## A group that never finished its rebalance
+
+The first run of `workloads/rebalances` failed its history check: one of two classic groups delivered
+nothing from second 42 to the end, 140 s later, and 18,963 transactions were reported lost. The
+group had six members, of which three had left. Kafka's state machine stores a departure only when
+the rebalance completes, and restarts every session when it loads. Each change of coordinator
+therefore revived the last stable generation for another 45 s, and the failures profile, with the
+return of leadership after each failure, changes coordinators more often than that.
+
+Rewriting the stored group without the member would not have covered a `LeaveGroup` that was lost,
+nor KIP-848. `SessionTracker` instead appends the remaining time of silent and ended sessions, at
+most once per second and only when there are any, and the next coordinator continues from there.
+
+The other group of that run stalled for 47 s, which is one session timeout after a lost
+`LeaveGroup`. No broker can shorten that, and the checker allows a reader 25 s, so the workload now
+sets `session.timeout.ms` to 8 s.
+
 ## Failures
 
 - Every KIP-848 join failed with `UNKNOWN_SERVER_ERROR`: the library sorts the list of racks that
@@ -66,3 +83,6 @@ commits, and T1's input is lost. The client aborts T2 instead.
   only if `autoCommitThreshold` or `autoCommitInterval` is set.
 - `bench` considered a group drained when each member had read its own assignment, which is empty
   during a rebalance. It now waits for the group's committed offsets.
+- Random requests found two exceptions inside the library, which Kafka too answers with
+  `UNKNOWN_SERVER_ERROR`. One can reach a correct client: a KIP-848 member joins a classic group
+  that has never completed a rebalance. It is not worked around.

@@ -1,8 +1,5 @@
 package io.verdict.cli;
 
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -111,8 +110,17 @@ class ExactlyOnceIT {
 
   /** Saves the killed worker's session timeout, and makes the other one a zombie. */
   private static void removeMembers(Admin admin) {
-    await().atMost(TIMEOUT).pollInSameThread().ignoreExceptionsInstanceOf(ExecutionException.class)
-        .untilAsserted(() -> admin.removeMembersFromConsumerGroup(CopyWorker.GROUP, new RemoveMembersFromConsumerGroupOptions()).all().get());
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .ignoreExceptionsInstanceOf(ExecutionException.class)
+        .untilAsserted(
+            () ->
+                admin
+                    .removeMembersFromConsumerGroup(
+                        CopyWorker.GROUP, new RemoveMembersFromConsumerGroupOptions())
+                    .all()
+                    .get());
   }
 
   private static int findCoordinator(Admin admin) throws Exception {

@@ -21,7 +21,7 @@ final class CoordinatorTimers
 
   private final EventLoop loop;
   private final SessionTracker sessions;
- private final OperationExecutor executor;
+  private final OperationExecutor executor;
   private final Map<String, EventLoop.Timer> timers = new HashMap<>();
   private boolean isClosed;
 
@@ -33,7 +33,8 @@ final class CoordinatorTimers
         Consumer<Errors> onFailure);
   }
 
-  CoordinatorTimers(EventLoop loop, SessionTracker sessions, OperationExecutor executor) { this.sessions = sessions;
+  CoordinatorTimers(EventLoop loop, SessionTracker sessions, OperationExecutor executor) {
+    this.sessions = sessions;
     this.loop = loop;
     this.executor = executor;
   }
@@ -93,7 +94,9 @@ final class CoordinatorTimers
   public void cancel(String key) {
     EventLoop.Timer timer = timers.remove(key);
     if (timer != null) {
-      timer.cancel(); sessions.endTimer(key); }
+      timer.cancel();
+      sessions.endTimer(key);
+    }
   }
 
   @Override
@@ -115,7 +118,9 @@ final class CoordinatorTimers
       boolean retry,
       long retryBackoffMillis,
       TimeoutOperation<CoordinatorRecord> operation) {
-    timers.remove(key); sessions.endTimer(key); executor.executeOperation(
+    timers.remove(key);
+    sessions.endTimer(key);
+    executor.executeOperation(
         groups -> operation.generateRecords(),
         error -> {
           if ((retry || error == Errors.COORDINATOR_NOT_AVAILABLE) && !isScheduled(key)) {

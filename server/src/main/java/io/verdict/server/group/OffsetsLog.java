@@ -1,8 +1,5 @@
 package io.verdict.server.group;
 
-import java.util.Arrays;
-import java.util.Objects;
-
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.OffsetsTopic;
@@ -13,7 +10,9 @@ import io.verdict.server.broker.KeyedRecords.UnstableBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -73,22 +72,39 @@ final class OffsetsLog {
     }
     for (UnstableBatch batch : log.listUnstableBatches()) {
       for (var record : MemoryRecords.readableRecords(batch.batch()).records()) {
-        replayRecord(record.offset(), batch.openTransactionId(), Utils.toArray(record.key()), Utils.toNullableArray(record.value()), visitor, sessions);
+        replayRecord(
+            record.offset(),
+            batch.openTransactionId(),
+            Utils.toArray(record.key()),
+            Utils.toNullableArray(record.value()),
+            visitor,
+            sessions);
       }
     }
   }
 
-  private static void replayRecord(long offset, @Nullable TransactionId openTransactionId, byte[] key, byte @Nullable [] value, RecordVisitor visitor, SessionTracker sessions) {
+  private static void replayRecord(
+      long offset,
+      @Nullable TransactionId openTransactionId,
+      byte[] key,
+      byte @Nullable [] value,
+      RecordVisitor visitor,
+      SessionTracker sessions) {
     if (Arrays.equals(key, SessionTracker.RECORD_KEY)) {
       sessions.restoreCheckpoint(Objects.requireNonNull(value));
     } else {
-      visitor.visitRecord(offset, openTransactionId, SERDE.deserialize(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
+      visitor.visitRecord(
+          offset,
+          openTransactionId,
+          SERDE.deserialize(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
     }
   }
 
   void appendCheckpoint(byte[] checkpoint, long timestampMillis) {
-    SimpleRecord record = new SimpleRecord(Math.max(0, timestampMillis), SessionTracker.RECORD_KEY, checkpoint);
-    appendBatch(Utils.toArray(MemoryRecords.withRecords(Compression.NONE, record).buffer()), null, 0);
+    SimpleRecord record =
+        new SimpleRecord(Math.max(0, timestampMillis), SessionTracker.RECORD_KEY, checkpoint);
+    appendBatch(
+        Utils.toArray(MemoryRecords.withRecords(Compression.NONE, record).buffer()), null, 0);
   }
 
   /**

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
@@ -55,7 +54,7 @@ final class PartitionCoordinator {
   private final SnapshotRegistry snapshots = new SnapshotRegistry(new LogContext());
   private final OffsetsLog log;
   private final SessionTracker sessions;
- private final CoordinatorTimers timers;
+  private final CoordinatorTimers timers;
   private final PendingTransactions transactions;
   private final GroupCoordinatorShard groups;
   private final Set<CompletableFuture<?>> deferredResponses = new LinkedHashSet<>();
@@ -82,11 +81,12 @@ final class PartitionCoordinator {
     this.leaderEpoch = partition.getLeaderEpoch();
     this.log = new OffsetsLog(keyedLog, this::close);
     this.sessions = new SessionTracker(context.loop());
- this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
+    this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, timers);
     this.topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
-    this.maintenanceTimer = context.loop().scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    this.maintenanceTimer =
+        context.loop().scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     keyedLog.setOutcomeListener(this::applyOutcome);
   }
 
@@ -103,9 +103,10 @@ final class PartitionCoordinator {
               && topics.topicMetadata(value.topicId()).isEmpty()) {
             deletedTopics.add(new DeletedTopic(value.topicId(), key.topic()));
           }
-        }, sessions);
- groups.onLoaded(topics);
- sessions.finishLoading();
+        },
+        sessions);
+    groups.onLoaded(topics);
+    sessions.finishLoading();
     isLoaded = true;
     deleteOffsets(List.copyOf(deletedTopics));
   }

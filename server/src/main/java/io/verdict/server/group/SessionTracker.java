@@ -1,15 +1,15 @@
 package io.verdict.server.group;
 
-import io.verdict.protocol.net.Clock;
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.net.Clock;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import com.google.common.primitives.Longs;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.verdict.protocol.codec.Tag;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the remaining time of silent members' sessions from one coordinator to the next.
@@ -98,7 +98,8 @@ final class SessionTracker {
     endedSessions.keySet().forEach(key -> remainingNanos.put(key, 0L));
     runningSessions.forEach(
         (key, session) -> {
-          if (nowNanos >= session.silentFromNanos() && remainingNanos.size() < MAX_CHECKPOINT_ENTRIES) {
+          if (nowNanos >= session.silentFromNanos()
+              && remainingNanos.size() < MAX_CHECKPOINT_ENTRIES) {
             remainingNanos.put(key, session.deadlineNanos() - nowNanos);
           }
         });

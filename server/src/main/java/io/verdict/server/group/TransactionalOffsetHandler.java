@@ -192,7 +192,11 @@ final class TransactionalOffsetHandler {
           return new WriteOffsetsResponse(
               requestId,
               code,
-              "%s for %s-%d".formatted(error, Ascii.truncate(topic.name(), MAX_TOPIC_NAME_LENGTH, "..."), partition.partitionIndex()));
+              "%s for %s-%d"
+                  .formatted(
+                      error,
+                      Ascii.truncate(topic.name(), MAX_TOPIC_NAME_LENGTH, "..."),
+                      partition.partitionIndex()));
         }
       }
     }

@@ -1,8 +1,5 @@
 package io.verdict.server.group;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static io.verdict.server.group.GroupFixture.GROUP;
 import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +24,8 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupCoordinatorTest {
   private final GroupFixture fixture = new GroupFixture();
@@ -97,8 +96,18 @@ class GroupCoordinatorTest {
     if (isClassic) {
       fixture.joinGroup(45_000);
     } else {
-      ConsumerGroupHeartbeatRequestData join = new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP).setMemberId("dead").setRebalanceTimeoutMs(1_000).setSubscribedTopicNames(List.of(TOPIC)).setTopicPartitions(List.of());
-      assertThat(fixture.callCoordinator(join, 1, ConsumerGroupHeartbeatResponseData::errorCode).errorCode()).isZero();
+      ConsumerGroupHeartbeatRequestData join =
+          new ConsumerGroupHeartbeatRequestData()
+              .setGroupId(GROUP)
+              .setMemberId("dead")
+              .setRebalanceTimeoutMs(1_000)
+              .setSubscribedTopicNames(List.of(TOPIC))
+              .setTopicPartitions(List.of());
+      assertThat(
+              fixture
+                  .callCoordinator(join, 1, ConsumerGroupHeartbeatResponseData::errorCode)
+                  .errorCode())
+          .isZero();
     }
     // Only an empty group accepts offsets from outside.
     OffsetCommitRequestData commit = GroupFixture.createCommit(TOPIC, 1, "");

@@ -248,9 +248,11 @@ final class GroupFixture {
   }
 
   /** Joins as the only member, which requires that earlier members have left or expired. */
-  Member joinGroup() { return joinGroup(10_000); }
+  Member joinGroup() {
+    return joinGroup(10_000);
+  }
 
- Member joinGroup(int sessionTimeoutMillis) {
+  Member joinGroup(int sessionTimeoutMillis) {
     JoinGroupRequestData join =
         new JoinGroupRequestData()
             .setGroupId(GROUP)
