@@ -55,3 +55,11 @@ leader closes an epoch that has more than 1,024 partial pages, or the largest ep
 outcomes exceed 128 MiB. That moves them to disk, and the client reopens as it does after an idle
 timeout. A client needs no separate signal for "closed" and "replaced": its compare-and-set reopen
 succeeds in the first case only.
+
+## Do the tests notice?
+
+Ten bugs were planted one at a time: no leadership confirmation, no overlay of appended keys, early
+removal from that overlay, deciding during an epoch change, not retaining a resolved key, ignoring a
+closure's horizon, answering an open before propagation, not flushing the store, no deduplication of
+opens, and revealing an uncommitted key. Nine failed a test at once. The last passed everything, so
+`uncommittedKeyIsNotRevealed` was added, and it fails on that bug.

@@ -112,7 +112,7 @@ final class MeasuredControllers implements AutoCloseable {
                 storage.snapshotsPerIteration(),
                 storage.cacheBytes(),
                 storage.chunkBytes(),
-                4 << 20,
+                1 << 20,
                 storage.indexIntervalBytes(),
                 storage.reserveBytes()),
             defaults.raft(),
@@ -123,7 +123,7 @@ final class MeasuredControllers implements AutoCloseable {
                 coordinator.producerIdleTimeout(),
                 coordinator.maxOpenProducers(),
                 coordinator.maxPendingRequests(),
-                8 << 20),
+                1 << 20),
             defaults.broker());
     Node node =
         Node.startNode(

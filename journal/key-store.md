@@ -1,0 +1,66 @@
+# The idempotency key store
+
+## Problem
+
+Every keyed commit must check and insert a random key. At 40,000 per second, 30 hours are 4.3 billion
+keys, so they cannot be on the heap, and the event loop must not wait for a disk.
+
+## Layout
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| RocksDB without its own WAL | with it | the state log is the WAL; a checkpoint flushes the store |
+| A column family per generation of log time, dropped whole | a TTL database; scan and delete | a TTL follows the wall clock, which may step; deletes double the writes |
+| Universal compaction | leveled | nothing is overwritten. Write amplification was 2.8 to 2.9 at 200 million keys; leveled was not measured |
+| 128 bits of the key's SHA-256 | the key | 39 bytes per key on disk, whatever its length |
+| The leader reads and logs the result | every replica reads when applying | one lookup instead of five, and applying needs no I/O |
+
+A read runs on a worker, so it may miss keys appended meanwhile. The leader overlays those from a map,
+and removes one only when every read submitted before its write has returned. Removing it at commit
+time looks sufficient and is not; the randomized test catches that variant.
+
+## Key handles
+
+The first answer of a handle must be permanent. A record per resolved handle was the first plan. It
+leaves a hole: a key closed 29.9 hours ago yields ABORTED, then expires, and a delayed attempt commits.
+So permanence belongs to the key. A closed key never expires, and neither does a committed key once a
+handle has been resolved to it. Both grow with resolutions, not with traffic.
+
+A second hole: a commit expires, somebody closes the bare key, and the commit's handle is resolved
+later. It finds CLOSED, but ABORTED would be false. A closure therefore stores the handle horizon of
+its time, and an older handle gets `EXPIRED`.
+
+A handle's log time only has to be a lower bound, so a client that gets no response uses the last time
+that the shard reported, from the open response at the latest. It never extrapolates, because log time
+stops while a shard has no leader.
+
+## Lookup cost
+
+CPU per lookup of an absent key, with 40 million keys in five tables and a 512 MiB cache, over four
+passes on a busy machine:
+
+| Filters | µs |
+|---|---|
+| Partitions of 4 KiB (RocksDB's default) | 19.7 to 20.8 |
+| **Partitions of 64 KiB** | 9.0 to 12.6 |
+| Partitions of 64 KiB, HyperClockCache | 10.4 to 13.0 |
+| One filter per file | 7.6 to 9.4 |
+
+With 4 KiB, about 45% of the store threads' samples were in the block cache and the partition index.
+Whole filters are faster still, but an evicted one costs a read of 9 MB. An insert costs 2.8 to 3.5 µs.
+
+Wrong guess: that `MultiGet` would be much cheaper. In batches of 8 it saved 12% (1.9 against 2.1 µs
+per table). It is not used, since `multiGetAsList` returns no status per key, and a failed read that
+looked like a missing key would permit a second commit.
+
+The 64 KiB gain has not been confirmed end to end. The store threads of three nodes used 62 µs per
+commit with 4 KiB at 40,000/s, and 68 µs with 64 KiB at 20,000/s, where batches are smaller. The
+first run overloaded its four shared cores (p99 6.7 s), so the two are not comparable. The store
+remains the coordinator's largest cost. The next things to try are fewer worker wake-ups and one
+filter in memory in front of all generations.
+
+## A measurement that was wrong
+
+The first rebuild "finished" in 10 s with 15 MB. The preloaded keys were not in the log, and the log
+was still short enough to be replayed from its start. The measurement now forces a copy and checks
+its size.
