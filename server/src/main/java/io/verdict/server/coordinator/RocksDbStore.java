@@ -129,8 +129,7 @@ final class RocksDbStore implements KeyValueStore {
         handleLock.readLock(),
         () -> {
           ColumnFamilyHandle table = tables.get(tableId);
-          // MultiGet reports a failed read as a missing key, so a corrupt block would free its
-          // keys.
+          // multiGetAsList has no status per key; a failed read must not look like a missing key.
           List<byte @Nullable []> values = new ArrayList<>(keys.size());
           for (byte[] key : keys) {
             values.add(table == null ? null : database.get(table, key));

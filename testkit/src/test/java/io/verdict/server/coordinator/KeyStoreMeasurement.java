@@ -80,9 +80,13 @@ class KeyStoreMeasurement {
       while (!cluster.isVoter(nodeId)) {
         reportPhase("rebuild", startLoad(cluster, COMMITS_PER_SECOND / 10, 10));
       }
-      long rebuiltBytes = MeasuredControllers.measureDiskBytes(MeasuredControllers.getStoreDirectory(directory, nodeId));
-System.out.printf("Rebuilt in at most %d s: %d MB%n", NANOSECONDS.toSeconds(System.nanoTime() - startNanos), rebuiltBytes / 1_000_000);
-assertThat(rebuiltBytes).as("the preloaded keys were copied").isGreaterThan(20 * KEY_COUNT);
+      long rebuiltBytes =
+          MeasuredControllers.measureDiskBytes(
+              MeasuredControllers.getStoreDirectory(directory, nodeId));
+      System.out.printf(
+          "Rebuilt in at most %d s: %d MB%n",
+          NANOSECONDS.toSeconds(System.nanoTime() - startNanos), rebuiltBytes / 1_000_000);
+      assertThat(rebuiltBytes).as("the preloaded keys were copied").isGreaterThan(20 * KEY_COUNT);
     }
   }
 
