@@ -24,6 +24,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>examples/checkout</module>
   </modules>
 
   <properties>
