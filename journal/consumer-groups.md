@@ -23,7 +23,8 @@ One layer down, `GroupCoordinatorShard` is a state machine without I/O: an opera
 and a response, and timers, time and metadata are interfaces. `PartitionCoordinator` runs it on the
 partition's loop. The price is the request validation that the service does, about 60 lines, and an
 internal API whose version is pinned. The gain beyond threads: the races below are simulator tests
-that run in 4 s in all.
+that run in seconds. A broker that has coordinated no group has loaded none of the library's classes
+(240 otherwise).
 
 Kafka's runtime rolls the state back when an append fails. Ours refuses an operation before it runs
 if the log would refuse it, and otherwise closes and reloads, so there is no rollback path to test.
@@ -73,6 +74,18 @@ most once per second and only when there are any, and the next coordinator conti
 The other group of that run stalled for 47 s, which is one session timeout after a lost
 `LeaveGroup`. No broker can shorten that, and the checker allows a reader 25 s, so the workload now
 sets `session.timeout.ms` to 8 s.
+
+Afterwards, with 3 controllers, 4 brokers and 120 s each, on a machine that was busy with other work:
+
+| Producers | Groups | Rejoins | Transactions | History check | Longest checkout |
+|---|---|---|---|---|---|
+| stock, 200/s | classic, 8 s sessions | 25 | 26,609 | passed | 14.6 s |
+| stock, 200/s | KIP-848 | 27 | 26,609 | passed | 12.5 s |
+| native, 1,000/s | classic, 8 s sessions | 29 | 133,247 | passed | 11.1 s |
+
+Three runs before these are void: the shell that started them exited while a node was paused, the
+node shut down, and later faults then left partitions without a quorum. One of them had classic
+groups with 45 s sessions; it lost nothing, but a reader waited for 84 s.
 
 ## Failures
 
