@@ -36,3 +36,24 @@ Hazards in the libraries, avoided: Kafka's SCRAM and JAAS parsers quote their in
 
 `NativeFuzzIT` builds every client request by reflection from boundary values and live ids, sends it to real nodes, restarts them and commits. Its first version deleted its own topic before any write; an assertion that writes reach the log exposed that. `DecoderFuzzTest` mutates input for every codec. Neither is coverage-guided.
 
+30 rounds of `NativeFuzzIT`, on one seed, stopped no node. It has one broker, so it does not reach the group coordinator behind `WriteOffsets`.
+
+## The cost of TLS
+
+The checkout at 10,000 txn/s from 600 producers on a compact cluster, with the JDK's TLS engine, in the order run. Other jobs shared the 32 cores. Every finished run passed its history check.
+
+| Run | Server CPU per transaction | Checkout p99 | Load average at the end |
+|---|---|---|---|
+| TLS | 830 µs | 236 ms | 26 |
+| plain | 557 µs | 499 ms | 55 |
+| TLS | 670 µs | 5.3 s | 60 |
+| plain | 679 µs | 163 ms | 41 |
+| TLS | stopped at my 130 s limit, unchecked | | 90 |
+| plain | 461 µs | 2.0 s | 80 |
+| TLS | 670 µs | 10.7 s | 83 |
+
+I expected CPU per transaction to be independent of other jobs. It is not: it tends to fall under contention, probably because batches grow. In the first two slow TLS runs the load generator fell behind its schedule. Whether TLS on its event loops caused that, or only the contention, is open, and needs an idle machine. Netty's OpenSSL engine and a reconnect burst with SCRAM were not tried.
+
+## Compatibility
+
+librdkafka 2.14.1 logs in by SCRAM. kcat with librdkafka 2.0.2 does not, and works with a certificate. That matches confluentinc/librdkafka pull request 4895: older versions repeat the client nonce, which Kafka's SCRAM server rejects.

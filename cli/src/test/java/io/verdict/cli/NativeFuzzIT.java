@@ -87,7 +87,8 @@ class NativeFuzzIT {
         MessageGenerator generator =
             new MessageGenerator(
                 random, List.of(producer.beginTransaction().getHandle().transactionId()));
-        for (Class<? extends Message> type : requestTypes) { for (LocalNode node : cluster.processes().nodes()) {
+        for (Class<? extends Message> type : requestTypes) {
+          for (LocalNode node : cluster.processes().nodes()) {
             sendRequests(node, type, generator, writeErrors);
           }
         }
