@@ -35,6 +35,15 @@ public interface KeyValueStore {
   /** A key and its value. Neither array is modified. */
   record Entry(byte[] key, byte[] value) {}
 
+  /** The store is damaged or incomplete, and only other replicas have its data. */
+  final class CorruptStoreException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public CorruptStoreException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   /** Opens the stores of one node, and closes them when the node stops. */
   @FunctionalInterface
   interface Factory {

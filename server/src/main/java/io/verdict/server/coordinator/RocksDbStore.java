@@ -3,10 +3,12 @@ package io.verdict.server.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,14 +29,20 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A store with one RocksDB column family per table, so that expiry deletes whole files. RocksDB's
  * own write-ahead log is off: the state log is replayed from the last flush.
  */
 final class RocksDbStore implements KeyValueStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
+  private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
+
   private final Path directory;
   private final ColumnFamilyOptions tableOptions;
   private final RocksDB database;
@@ -57,6 +65,10 @@ final class RocksDbStore implements KeyValueStore {
     this.directory = directory;
     this.tableOptions = tableOptions;
     createDurableDirectory(directory.toAbsolutePath());
+    database = runLocked(handleLock.writeLock(), () -> openDatabase(databaseOptions));
+  }
+
+  private RocksDB openDatabase(DBOptions databaseOptions) throws RocksDBException {
     try (Options options = new Options()) {
       List<byte[]> names =
           Files.exists(directory.resolve("CURRENT"))
@@ -67,15 +79,13 @@ final class RocksDbStore implements KeyValueStore {
       }
       List<ColumnFamilyDescriptor> descriptors =
           names.stream().map(name -> new ColumnFamilyDescriptor(name, tableOptions)).toList();
-      database = RocksDB.open(databaseOptions, directory.toString(), descriptors, handles);
+      RocksDB opened = RocksDB.open(databaseOptions, directory.toString(), descriptors, handles);
       for (int index = 0; index < names.size(); index++) {
         if (!Arrays.equals(names.get(index), RocksDB.DEFAULT_COLUMN_FAMILY)) {
           tables.put(Long.valueOf(new String(names.get(index), UTF_8)), handles.get(index));
         }
       }
-    } catch (RocksDBException e) {
-      throw new IOException(
-          "Cannot open the key-value store " + directory + ": " + e.getMessage(), e);
+      return opened;
     }
   }
 
@@ -218,17 +228,37 @@ final class RocksDbStore implements KeyValueStore {
     }
   }
 
+  /**
+   * Repeats {@code operation} while the disk is full; RocksDB resumes by itself with free space.
+   */
   private <T> T runLocked(Lock lock, Operation<T> operation) throws IOException {
-    lock.lock();
-    try {
-      if (closed) {
-        throw new IOException("The key-value store " + directory + " is closed");
+    for (int attempt = 0; ; attempt++) {
+      lock.lock();
+      try {
+        if (closed) {
+          throw new IOException("The key-value store " + directory + " is closed");
+        }
+        return operation.run();
+      } catch (RocksDBException e) {
+        throwUnlessDiskFull(e, attempt);
+      } finally {
+        lock.unlock();
       }
-      return operation.run();
-    } catch (RocksDBException e) {
-      throw new IOException("The key-value store " + directory + " failed: " + e.getMessage(), e);
-    } finally {
-      lock.unlock();
+      Uninterruptibles.sleepUninterruptibly(DISK_FULL_RETRY_DELAY);
+    }
+  }
+
+  private void throwUnlessDiskFull(RocksDBException failure, int attempt) throws IOException {
+    String message = "The key-value store " + directory + " failed: " + failure.getMessage();
+    Status status = failure.getStatus();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      throw new CorruptStoreException(message, failure);
+    }
+    if (status == null || status.getSubCode() != Status.SubCode.NoSpace) {
+      throw new IOException(message, failure);
+    }
+    if (attempt == 0) {
+      LOG.warn("Waiting for disk space: {}", message);
     }
   }
 }

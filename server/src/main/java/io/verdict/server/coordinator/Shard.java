@@ -79,8 +79,10 @@ final class Shard implements StateMachine {
   }
 
   private void deleteOldSegments() {
-
     List<LogReader.Segment> segments = replica.getLog().getSegments();
+    if (segments.get(segments.size() - 1).sizeBytes() >= config.logRetentionBytes()) {
+      replica.getLog().rollSegment();
+    }
     long retainedBytes = 0;
     for (int index = segments.size() - 1; index > 0; index--) {
       retainedBytes += segments.get(index).sizeBytes();

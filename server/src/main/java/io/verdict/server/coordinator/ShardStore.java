@@ -102,10 +102,10 @@ final class ShardStore implements StateMachine.ExternalState {
         () -> {
           long completeIndex = getSchema().getCompleteIndex();
           if (completeIndex < snapshotIndex) {
-            throw new IOException(
-                ("The store of shard %d ends at log index %d, before its snapshot at %d; move this node's"
-                        + " data directory aside so that it rejoins as a new member")
-                    .formatted(shard, completeIndex, snapshotIndex));
+            throw new KeyValueStore.CorruptStoreException(
+                "The store of shard %d ends at log index %d, before its snapshot at %d"
+                    .formatted(shard, completeIndex, snapshotIndex),
+                null);
           }
         });
   }

@@ -18,7 +18,7 @@ public final class ProcessFaults {
   /** The system property that names a file which must follow the pid across a restart. */
   public static final String PID_FILE_PROPERTY = "verdict.pid.file";
 
-  private static final String PAUSE_SCRIPT = "kill -STOP $1; sleep $2; kill -CONT $1";
+  private static final String PAUSE_SCRIPT = "kill -STOP $1; sleep $2; kill -CONT $1 2>/dev/null";
 
   /** Standard input ends when the parent has exited, which releases its locks and ports. */
   private static final String RESTART_SCRIPT = "read unused; sleep $1; shift; exec \"$@\"";

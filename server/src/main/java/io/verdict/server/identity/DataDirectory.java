@@ -88,8 +88,8 @@ public final class DataDirectory {
     writeIdentity(identity.joinCluster(founding));
   }
 
-  /** Makes the next recovery set the logs aside. */
-  void markSuspect() throws IOException {
+  /** Makes the next recovery set the logs aside. Any thread of a serving node may call it. */
+  public synchronized void markSuspect() throws IOException {
     writeIdentity(identity.markSuspect());
   }
 

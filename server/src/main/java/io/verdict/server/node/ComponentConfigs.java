@@ -22,6 +22,7 @@ public record ComponentConfigs(
           CoordinatorConfig.DEFAULT,
           BrokerConfig.DEFAULT);
 
+  private static final long MIN_LOG_RETENTION_BYTES = 16 << 10;
   private static final Duration MIN_KEY_DURATION = Duration.ofMinutes(1);
   private static final Duration MAX_KEY_DURATION = Duration.ofDays(3_650);
 
@@ -38,7 +39,8 @@ public record ComponentConfigs(
             coordinator.producerIdleTimeout(),
             coordinator.maxOpenProducers(),
             coordinator.maxPendingRequests(),
-            coordinator.logRetentionBytes()),
+            settings.getLong(
+                Setting.STATE_LOG_RETENTION_BYTES, MIN_LOG_RETENTION_BYTES, Long.MAX_VALUE)),
         DEFAULT.broker());
   }
 

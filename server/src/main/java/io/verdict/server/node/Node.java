@@ -14,6 +14,7 @@ import io.verdict.server.controller.DiscoveryHandler;
 import io.verdict.server.controller.LeadershipRegistry;
 import io.verdict.server.controller.PartitionReporter;
 import io.verdict.server.coordinator.Coordinator;
+import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.group.GroupNode;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.StartupCheck;
@@ -166,6 +167,23 @@ public final class Node {
     }
   }
 
+  /** Records a corrupt store before the node halts, or else every restart would halt again. */
+  private Worker createStoreWorker(String name) {
+    Worker worker = environment.workers().createWorker(name);
+    return task ->
+        worker.submit(
+            () -> {
+              try {
+                task.run();
+              } catch (KeyValueStore.CorruptStoreException exception) {
+                directory.markSuspect();
+                throw new IOException(
+                    exception.getMessage() + ". Restart this node to rejoin as a new member",
+                    exception);
+              }
+            });
+  }
+
   private NodeLoop createComponents(int loopIndex, Founding founding) {
     EventLoop loop = loops.get(loopIndex);
     NodeIdentity identity = directory.getNodeIdentity();
@@ -202,7 +220,7 @@ public final class Node {
               raft,
               description,
               founding.controllers(),
-              environment.workers(),
+              this::createStoreWorker,
               environment.stores(),
               leaderships.createListener(loop),
               components.coordinator());

@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.server.coordinator.KeyValueStore;
@@ -12,11 +13,13 @@ import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.ThreadWorkerFactory;
+import io.verdict.server.runtime.Worker;
 import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.security.SecureRandom;
 import java.util.List;
 import org.slf4j.Logger;
@@ -30,6 +33,7 @@ public final class ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
   private static final int MAX_DEFAULT_LOOP_COUNT = 8;
   private static final int MAX_LOOP_COUNT = 256;
+  private static final Duration RESERVE_INTERVAL = Duration.ofSeconds(10);
 
   private final Node node;
 
@@ -54,6 +58,7 @@ public final class ServerProcess {
         settings.getBoolean(Setting.FAULT_INJECTION_ENABLE)
             ? new FaultInjector(network, disk)
             : null;
+    SpaceReserve.releaseIfNeeded(disk);
     NodeEnvironment environment =
         new NodeEnvironment(
             network,
@@ -73,6 +78,11 @@ public final class ServerProcess {
                               .map(loop -> loop.context().cluster().getMetadata())
                               .toList()));
     }
+    Worker reserveWorker = environment.workers().createWorker("reserve");
+    Runnable renewReserve = () -> reserveWorker.submit(() -> SpaceReserve.renewIfPossible(disk));
+    renewReserve.run();
+    EventLoop firstLoop = network.getLoops().get(0);
+    firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
     if (faults != null) {
       var unused = node.getServingLoops().thenAccept(loops -> serveFaultRequests(faults, loops));

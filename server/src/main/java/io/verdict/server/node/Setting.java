@@ -45,6 +45,9 @@ public enum Setting {
       "1024", "A controller's memory, outside the heap, for keys and old outcomes."),
   FAULT_INJECTION_ENABLE(
       "false", "Lets clients inject faults, including the loss of all data. For tests only."),
+  STATE_LOG_RETENTION_BYTES(
+      "268435456",
+      "How much of each shard's log a controller keeps; a replica that is further behind copies the shard's store."),
   STATE_SHARD_COUNT("5", "The number of state-log shards. Read only when the cluster is founded.");
 
   private final @Nullable String defaultValue;

@@ -62,6 +62,9 @@ final class Election {
   private int successorId = NO_NODE;
   private long handoverEndNanos;
 
+  /** When this leader last saw free space on its disk. */
+  private long diskSpaceNanos;
+
   Election(RaftHost host, RaftReplica replica) {
     this.host = host;
     this.replica = replica;
@@ -283,6 +286,9 @@ final class Election {
   }
 
   private void pollLeadership(Leader leader, long nowNanos) {
+    if (!host.getStore().isDiskFull()) {
+      diskSpaceNanos = nowNanos;
+    }
     if (leader.isInContactWithMajority()) {
       majorityContactNanos = nowNanos;
     } else if (nowNanos - majorityContactNanos >= timeoutNanos / 2) {
@@ -296,6 +302,9 @@ final class Election {
       continueHandover(leader);
     } else if (host.isDiskStalled()) {
       startHandover(leader, NO_NODE, "its disk is stalled");
+    } else if (nowNanos - Math.max(leader.getStartNanos(), diskSpaceNanos) >= timeoutNanos) {
+      // Heartbeats have by now shown which followers are full too; a new link does not know it.
+      startHandover(leader, NO_NODE, "its disk is full");
     } else if (!log.getCommittedMembership().voters().contains(replica.getMember())
         && log.isMembershipCommitted()) {
       startHandover(leader, NO_NODE, "it is no longer a voter");

@@ -11,15 +11,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Blocking access to one segment file: a head with the snapshot, index slots, and entries.
+ * Blocking access to one segment file: a head with the snapshot, index slots, a copy of the head,
+ * and entries.
  *
  * <p>Each entry and index point has its own checksum, and an entry's bytes depend only on the entry
  * and its index. So another replica's entries repair a range in place, and a damaged index point
- * only lengthens a scan.
+ * only lengthens a scan. Replicas start their segments at different indexes, so only its own copy
+ * can repair a head.
  */
 final class SegmentFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
   private static final int MAGIC = 0x56534547; // "VSEG"
   private static final int SLOT_BYTES = IndexPoint.BYTES + Encoding.CHECKSUM_BYTES;
   private static final int BUFFER_BYTES = 256 << 10;
@@ -60,15 +65,35 @@ final class SegmentFile implements AutoCloseable {
     Encoding.putSnapshot(head.putInt(MAGIC).putInt(Encoding.FORMAT_VERSION), snapshot);
     Encoding.putChecksum(head, 0, getChecksumContext(info.baseIndex()));
     file.write(head.flip(), 0);
+    file.write(head.rewind(), getHeadCopyOffset());
   }
 
+  /** Returns the snapshot, and repairs a damaged copy of the head from the other one. */
   Snapshot readHead() throws IOException {
-    ByteBuffer head = new FileWindow(file, 0).readRange(0, info.headBytes());
-    if (head == null || !Encoding.hasValidChecksum(head, getChecksumContext(info.baseIndex()))) {
+    ByteBuffer first = readHeadCopy(0);
+    ByteBuffer second = readHeadCopy(getHeadCopyOffset());
+    ByteBuffer head = first != null ? first : second;
+    if (head == null) {
       throw new CorruptStorageException("The snapshot of " + info.getPath() + " is corrupt");
+    }
+    if (first == null || second == null) {
+      LOG.warn("Repairing a copy of the snapshot of {}", info.getPath());
+      try {
+        file.write(head.duplicate(), first == null ? 0 : getHeadCopyOffset());
+        file.sync();
+      } catch (Disk.DiskFullException e) {
+        LOG.warn("The next read repeats the repair: {}", e.getMessage());
+      }
     }
     Encoding.checkFormat(head, MAGIC, info.getPath());
     return Encoding.getSnapshot(head);
+  }
+
+  private @Nullable ByteBuffer readHeadCopy(long offset) throws IOException {
+    ByteBuffer head = new FileWindow(file, 0).readRange(offset, info.headBytes());
+    return head != null && Encoding.hasValidChecksum(head, getChecksumContext(info.baseIndex()))
+        ? head
+        : null;
   }
 
   /** Writes the segment's last entries and last index points, using {@code buffer} if it fits. */
@@ -183,8 +208,13 @@ final class SegmentFile implements AutoCloseable {
     return info.headBytes() + (long) slot * SLOT_BYTES;
   }
 
+  /** The index slots keep the two copies of the head in different sectors. */
+  private long getHeadCopyOffset() {
+    return getSlotOffset(info.slotCount());
+  }
+
   private long getEntryOffset(long entryBytes) {
-    return getSlotOffset(info.slotCount()) + entryBytes;
+    return getHeadCopyOffset() + info.headBytes() + entryBytes;
   }
 
   /** A scan of entries that starts at the last valid index point before a target. */
