@@ -41,7 +41,13 @@ import org.slf4j.LoggerFactory;
  */
 final class RocksDbStore implements KeyValueStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
-  private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration DISK_SPACE_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Opening writes a manifest and an options file. */
+  private static final long OPEN_SPACE_BYTES = 1L << 20;
+
+  /** Above a full write buffer, and below the free space that the node's storage keeps. */
+  private static final long FLUSH_SPACE_BYTES = 128L << 20;
 
   private final Path directory;
   private final ColumnFamilyOptions tableOptions;
@@ -65,6 +71,7 @@ final class RocksDbStore implements KeyValueStore {
     this.directory = directory;
     this.tableOptions = tableOptions;
     createDurableDirectory(directory.toAbsolutePath());
+    waitForDiskSpace(OPEN_SPACE_BYTES);
     database = runLocked(handleLock.writeLock(), () -> openDatabase(databaseOptions));
   }
 
@@ -203,6 +210,7 @@ final class RocksDbStore implements KeyValueStore {
 
   @Override
   public void flushWrites() throws IOException {
+    waitForDiskSpace(FLUSH_SPACE_BYTES);
     runLocked(
         handleLock.readLock(),
         () -> {
@@ -229,36 +237,35 @@ final class RocksDbStore implements KeyValueStore {
   }
 
   /**
-   * Repeats {@code operation} while the disk is full; RocksDB resumes by itself with free space.
+   * After a flush has run out of space, RocksDB refuses writes until it is reopened, which takes a
+   * restart and a replay of the state log. So a flush does not start on a full disk.
    */
-  private <T> T runLocked(Lock lock, Operation<T> operation) throws IOException {
-    for (int attempt = 0; ; attempt++) {
-      lock.lock();
-      try {
-        if (closed) {
-          throw new IOException("The key-value store " + directory + " is closed");
-        }
-        return operation.run();
-      } catch (RocksDBException e) {
-        throwUnlessDiskFull(e, attempt);
-      } finally {
-        lock.unlock();
+  private void waitForDiskSpace(long requiredBytes) throws IOException {
+    for (int attempt = 0;
+        Files.getFileStore(directory).getUsableSpace() < requiredBytes;
+        attempt++) {
+      if (attempt == 0) {
+        LOG.warn("Waiting for {} bytes of disk space for {}", requiredBytes, directory);
       }
-      Uninterruptibles.sleepUninterruptibly(DISK_FULL_RETRY_DELAY);
+      Uninterruptibles.sleepUninterruptibly(DISK_SPACE_POLL_INTERVAL);
     }
   }
 
-  private void throwUnlessDiskFull(RocksDBException failure, int attempt) throws IOException {
-    String message = "The key-value store " + directory + " failed: " + failure.getMessage();
-    Status status = failure.getStatus();
-    if (status != null && status.getCode() == Status.Code.Corruption) {
-      throw new CorruptStoreException(message, failure);
-    }
-    if (status == null || status.getSubCode() != Status.SubCode.NoSpace) {
-      throw new IOException(message, failure);
-    }
-    if (attempt == 0) {
-      LOG.warn("Waiting for disk space: {}", message);
+  private <T> T runLocked(Lock lock, Operation<T> operation) throws IOException {
+    lock.lock();
+    try {
+      if (closed) {
+        throw new IOException("The key-value store " + directory + " is closed");
+      }
+      return operation.run();
+    } catch (RocksDBException e) {
+      String message = "The key-value store " + directory + " failed: " + e.getMessage();
+      Status status = e.getStatus();
+      throw status != null && status.getCode() == Status.Code.Corruption
+          ? new CorruptStoreException(message, e)
+          : new IOException(message, e);
+    } finally {
+      lock.unlock();
     }
   }
 }
