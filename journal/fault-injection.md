@@ -23,8 +23,10 @@ median checkout without faults took 40 to 100 ms. Every history check passed.
 | `elections` | 90 elections; p99 712 ms; no `UNKNOWN` |
 | `failures` | p99 1.69 s, p99.9 2.25 s; no `UNKNOWN` |
 | `leader-failure` | longest checkout 1.2 s and 1.4 s after a kill, 1.9 s and 1.7 s after a pause: all above the targets |
+| `leader-failure` again, after 25 s of warm-up instead of 12 s, with a median of 19 ms | 0.20 s and 0.46 s after a kill, 1.09 s and 1.03 s after a pause |
+| `handover` | 14,820 pending commits; new leaders 0.29 s and the last answer 1.08 s after its end |
 | `hanging` | readers released after 0.25 s (killed), 2.04 s (paused), 0.27 s (replaced) and 9.94 s (alive, with a 10 s timeout) |
 | `quorum-loss` | first refusal after 2.24 s, last admitted commit after 2.51 s, longest refusal 1.03 ms; 7,287 pending calls returned within 165 ms of a majority serving |
 
-In `leader-failure`, the logs show new leaders 0.23 s and 0.40 s after the kill requests, and 0.84 to
+In the first `leader-failure` run, the logs show new leaders 0.23 s and 0.40 s after the kill requests, and 0.84 to
 1.05 s after the pause requests.
