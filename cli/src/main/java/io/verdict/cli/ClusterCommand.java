@@ -3,6 +3,7 @@ package io.verdict.cli;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +29,12 @@ final class ClusterCommand {
 
   /** A node; {@code pid} is null unless it is running. */
   record NodeReport(
-      int id, List<String> roles, @Nullable Long pid, String address, String dataDir) {}
+      int id,
+      List<String> roles,
+      @Nullable Long pid,
+      String address,
+      @Nullable String httpUrl,
+      String dataDir) {}
 
   /** A subcommand that acts on the cluster in a directory, and then reports its nodes. */
   abstract static class Action implements Callable<Integer> {
@@ -47,27 +53,30 @@ final class ClusterCommand {
     public Integer call() throws IOException {
       performAction();
       LocalCluster cluster = LocalCluster.readCluster(directory);
-      ClusterReport report =
-          new ClusterReport(
-              cluster.getBootstrapServers(),
-              cluster.nodes().stream().map(Action::describeNode).toList());
+      List<NodeReport> nodes = new ArrayList<>();
+      for (LocalNode node : cluster.nodes()) {
+        nodes.add(describeNode(node));
+      }
+      ClusterReport report = new ClusterReport(cluster.getBootstrapServers(), nodes);
       output.printReport(report, () -> formatReport(report));
       return ExitCode.SUCCESS;
     }
 
-    private static NodeReport describeNode(LocalNode node) {
+    private static NodeReport describeNode(LocalNode node) throws IOException {
       return new NodeReport(
           node.config().nodeId(),
           node.config().roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
           node.findProcess().map(ProcessHandle::pid).orElse(null),
           node.config().listener().toString(),
+          node.readHttpUrl(),
           node.getDataDirectory().toString());
     }
 
     private static String formatReport(ClusterReport report) {
-      String format = "%-4s %-11s %-8s %-16s %s%n";
+      String format = "%-4s %-11s %-8s %-16s %-24s %s%n";
       StringBuilder text =
-          new StringBuilder(format.formatted("ID", "ROLES", "PID", "ADDRESS", "DATA DIRECTORY"));
+          new StringBuilder(
+              format.formatted("ID", "ROLES", "PID", "ADDRESS", "STATUS PAGE", "DATA DIRECTORY"));
       for (NodeReport node : report.nodes()) {
         text.append(
             format.formatted(
@@ -75,6 +84,7 @@ final class ClusterCommand {
                 String.join(",", node.roles()),
                 node.pid() == null ? "stopped" : node.pid(),
                 node.address(),
+                node.httpUrl() == null ? "-" : node.httpUrl(),
                 node.dataDir()));
       }
       return text + "bootstrap server: " + report.bootstrapServer();

@@ -8,6 +8,7 @@ import io.verdict.client.ClusterStatus;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.net.Address;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.Setting;
@@ -33,7 +34,8 @@ record LocalCluster(List<LocalNode> nodes) {
 
   /**
    * The shape of a new cluster. Node ids count from 1, controllers first, and node {@code id}
-   * listens on {@code basePort + id - 1}.
+   * listens on {@code basePort + id - 1}. The controllers' HTTP ports follow, and brokers that are
+   * added later come after those.
    *
    * @param settings further settings of every node
    */
@@ -42,9 +44,13 @@ record LocalCluster(List<LocalNode> nodes) {
       if (controllerCount < 1 || brokerCount < 0) {
         throw new IllegalArgumentException("A cluster needs at least 1 controller and 0 brokers");
       }
-      if (basePort < 1 || (long) basePort + controllerCount + brokerCount > 65_536) {
+      if (basePort < 1 || (long) basePort + getPortCount(controllerCount, brokerCount) > 65_536) {
         throw new IllegalArgumentException("Ports from " + basePort + " are outside 1 to 65535");
       }
+    }
+
+    static int getPortCount(int controllerCount, int brokerCount) {
+      return 2 * controllerCount + brokerCount;
     }
 
     int getNodeCount() {
@@ -73,10 +79,15 @@ record LocalCluster(List<LocalNode> nodes) {
 
   /** Writes the configuration of the nodes of {@code layout} that do not exist yet. */
   static LocalCluster createNodes(Path directory, Layout layout) throws IOException {
+    int firstHttpPort = layout.basePort() + layout.getNodeCount();
+    if (existsIn(directory)) {
+      Address httpListener = LocalNode.readNode(getNodeDirectory(directory, 1)).readHttpListener();
+      firstHttpPort = httpListener == null ? firstHttpPort : httpListener.port();
+    }
     for (int nodeId = 1; nodeId <= layout.getNodeCount(); nodeId++) {
       Path nodeDirectory = getNodeDirectory(directory, nodeId).toAbsolutePath();
       if (!Files.exists(nodeDirectory)) {
-        Properties settings = createSettings(layout, nodeId);
+        Properties settings = createSettings(layout, nodeId, firstHttpPort);
         // Invalid settings must not leave a directory that no later command can read.
         NodeConfig.parseSettings(new Settings(Maps.fromProperties(settings), Map.of()));
         Files.createDirectories(nodeDirectory);
@@ -177,7 +188,8 @@ record LocalCluster(List<LocalNode> nodes) {
     return directory.resolve("node-" + nodeId);
   }
 
-  private static Properties createSettings(Layout layout, int nodeId) {
+  private static Properties createSettings(Layout layout, int nodeId, int firstHttpPort) {
+    boolean followsHttpPorts = layout.basePort() + nodeId > firstHttpPort;
     boolean isController = nodeId <= layout.controllerCount();
     String controllers =
         IntStream.rangeClosed(1, layout.controllerCount())
@@ -194,7 +206,9 @@ record LocalCluster(List<LocalNode> nodes) {
             Setting.DATA_DIR,
             "data",
             Setting.LISTENER,
-            layout.getAddress(nodeId),
+            layout.getAddress(followsHttpPorts ? nodeId + layout.controllerCount() : nodeId),
+            Setting.HTTP_LISTENER,
+            isController ? "127.0.0.1:" + (firstHttpPort + nodeId - 1) : "",
             Setting.BROKER_RACK,
             isController ? "" : "rack-" + nodeId % RACK_COUNT)
         .forEach((setting, value) -> settings.put(setting.getKey(), value));

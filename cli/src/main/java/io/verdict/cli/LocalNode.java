@@ -2,7 +2,9 @@ package io.verdict.cli;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import io.verdict.protocol.net.Address;
 import io.verdict.server.fault.ProcessFaults;
+import io.verdict.server.node.HttpSettings;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.node.Settings;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node process of a {@link LocalCluster}. Its directory holds its configuration, JVM options,
@@ -42,6 +45,18 @@ record LocalNode(Path directory, NodeConfig config) {
   Map<String, String> createClientProperties() throws IOException {
     Settings settings = Settings.readFile(directory.resolve(CONFIG_FILE), System.getenv());
     return new SecuritySettings(settings, directory).createClientProperties();
+  }
+
+  @Nullable Address readHttpListener() throws IOException {
+    return HttpSettings.parseListener(Settings.readFile(directory.resolve(CONFIG_FILE), Map.of()));
+  }
+
+  /** Returns the URL of the status page, or null if this node has none. */
+  @Nullable String readHttpUrl() throws IOException {
+    Address listener = readHttpListener();
+    return listener == null
+        ? null
+        : (createClientProperties().isEmpty() ? "http://" : "https://") + listener;
   }
 
   Path getDataDirectory() {

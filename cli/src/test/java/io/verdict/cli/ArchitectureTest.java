@@ -70,6 +70,20 @@ class ArchitectureTest {
   }
 
   @Test
+  void confinesTheClientLibraryToTheHttpService() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.verdict.server..")
+        .and()
+        .resideOutsideOfPackage("..server.http..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "io.verdict.client..", "io.netty.handler.codec.http..", "io.prometheus..")
+        .check(CLASSES);
+  }
+
+  @Test
   void keepsServerPackagesFreeOfCycles() {
     slices().matching("io.verdict.server.(*)..").should().beFreeOfCycles().check(CLASSES);
   }

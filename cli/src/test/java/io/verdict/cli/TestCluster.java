@@ -24,7 +24,8 @@ record TestCluster(Path directory, LocalCluster processes) implements AutoClosea
   static TestCluster startCluster(
       int controllerCount, int brokerCount, Map<String, String> settings) throws IOException {
     Path directory = Files.createTempDirectory("verdict-test-");
-    int basePort = FreePorts.findRange(controllerCount + brokerCount);
+    int basePort =
+        FreePorts.findRange(LocalCluster.Layout.getPortCount(controllerCount, brokerCount));
     LocalCluster processes =
         LocalCluster.createNodes(
             directory, new LocalCluster.Layout(controllerCount, brokerCount, basePort, settings));

@@ -76,6 +76,17 @@ final class AdminCalls {
     requestDecision(call, handle, false, decision -> call.complete(toStatus(handle, decision)));
   }
 
+  void getOwner(Call<String> call, TransactionHandle handle) {
+    handle.checkCluster(session.getDescription().clusterId());
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        getShardGroupId(handle.transactionId()),
+        NodeIdentity.NO_NODE,
+        new CoordinatorMessage.GetTransactionOwner(requestId, handle.transactionId()),
+        response -> call.complete(((CoordinatorMessage.TransactionOwner) response).principal()));
+  }
+
   void lookupKey(Call<KeyStatus> call, String key) {
     requestKey(
         call, key, requestId -> new CoordinatorMessage.LookupKey(requestId, key), call::complete);
@@ -289,21 +300,25 @@ final class AdminCalls {
       boolean resolve,
       Consumer<@Nullable Decision> onDecision) {
     TransactionId id = handle.transactionId();
-    int shardCount = session.getDescription().shardCount();
-    if (id.shard() < 0 || id.shard() >= shardCount) {
-      throw new IllegalArgumentException(
-          "The handle names shard %d, but the cluster has %d shards"
-              .formatted(id.shard(), shardCount));
-    }
     call.sendRequest(
         new AdminSession.StatusKey(id, resolve),
-        GroupIds.getShardGroupId(id.shard()),
+        getShardGroupId(id),
         NodeIdentity.NO_NODE,
         resolve
             ? new CoordinatorMessage.AbortTransaction(id, new int[0], AbortReason.RESOLVED)
             : new CoordinatorMessage.GetTransactionStatus(id),
         response ->
             onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
+  }
+
+  private int getShardGroupId(TransactionId id) {
+    int shardCount = session.getDescription().shardCount();
+    if (id.shard() < 0 || id.shard() >= shardCount) {
+      throw new IllegalArgumentException(
+          "The handle names shard %d, but the cluster has %d shards"
+              .formatted(id.shard(), shardCount));
+    }
+    return GroupIds.getShardGroupId(id.shard());
   }
 
   private void requestKey(

@@ -173,6 +173,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       if (status.decision() != null || status.error() != ErrorCode.NONE) {
         deliverResponse(new StatusKey(status.transactionId(), true), status.error(), message);
       }
+    } else if (message instanceof CoordinatorMessage.TransactionOwner owner) {
+      deliverResponse(owner.requestId(), owner.error(), message);
     } else if (message instanceof CoordinatorMessage.KeyStatus status) {
       deliverResponse(status.requestId(), status.error(), message);
     } else if (message instanceof BrokerMessage.OpenTransactionList list) {

@@ -96,6 +96,16 @@ public final class VerdictAdmin implements AutoCloseable {
     return startCall((calls, call) -> calls.getStatus(call, handle));
   }
 
+  /** Returns the principal whose producer began a transaction. It needs DESCRIBE on the cluster. */
+  public String getOwner(TransactionHandle handle) {
+    return awaitCall(() -> getOwnerAsync(handle));
+  }
+
+  /** The asynchronous form of {@link #getOwner}. */
+  public CompletableFuture<String> getOwnerAsync(TransactionHandle handle) {
+    return startCall((calls, call) -> calls.getOwner(call, handle));
+  }
+
   /** Returns the state of {@code idempotencyKey}, without deciding it. */
   public KeyStatus lookupKey(String idempotencyKey) {
     return awaitCall(() -> lookupKeyAsync(idempotencyKey));

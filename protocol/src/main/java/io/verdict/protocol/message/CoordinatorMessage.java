@@ -252,4 +252,14 @@ public sealed interface CoordinatorMessage extends Message {
    * @param principal the owner of the opened epoch, or null to close the epoch
    */
   record EpochChange(long producerId, int epoch, @Nullable String principal) {}
+
+  /** Asks a shard's leader for the principal that opened a transaction's producer epoch. */
+  @Tag(27)
+  record GetTransactionOwner(long requestId, TransactionId transactionId)
+      implements CoordinatorMessage {}
+
+  /** Answers {@link GetTransactionOwner}; {@code principal} is empty after an error. */
+  @Tag(28)
+  record TransactionOwner(long requestId, ErrorCode error, String principal)
+      implements CoordinatorMessage {}
 }

@@ -21,6 +21,7 @@ public sealed interface NodeMessage extends Message {
    * @param cpuNanos user and system CPU time of the process since it started
    * @param servingGroupCount the groups that it leads with a quorum
    * @param underReplicatedGroupCount those of them with a missing or lagging replica
+   * @param commitLatencyCounts the commits that it has decided, by latency bucket
    */
   @Tag(2)
   record NodeStatus(
@@ -31,7 +32,8 @@ public sealed interface NodeMessage extends Message {
       int loopCount,
       long cpuNanos,
       int servingGroupCount,
-      int underReplicatedGroupCount)
+      int underReplicatedGroupCount,
+      long[] commitLatencyCounts)
       implements NodeMessage {}
 
   /** A starting node asks what the receiver knows about the cluster and about the sender. */

@@ -1,5 +1,7 @@
 package io.verdict.protocol.security;
 
+import java.security.InvalidKeyException;
+import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
@@ -40,6 +42,17 @@ public record ScramVerifier(
       ScramUser user, byte[] salt, byte[] saltedPassword, int iterationCount) {
     return fromCredential(
         user, createFormatter(user).generateCredential(salt, saltedPassword, iterationCount));
+  }
+
+  /** Returns whether this verifier derives from {@code password}, which takes milliseconds. */
+  public boolean matchesPassword(String password) {
+    try {
+      byte[] saltedPassword = createFormatter(user).saltedPassword(password, salt, iterationCount);
+      return MessageDigest.isEqual(
+          storedKey, fromSaltedPassword(user, salt, saltedPassword, iterationCount).storedKey);
+    } catch (InvalidKeyException | IllegalArgumentException emptyPassword) {
+      return false;
+    }
   }
 
   public ScramCredential toCredential() {

@@ -62,7 +62,7 @@ public final class Broker {
     this.context =
         new BrokerContext(
             loop, config, producers, monitor, this::queueChange, leadersWithMarkers::add);
-    this.writeHandler = new WriteHandler(loopContext.cluster(), producers, partitions);
+    this.writeHandler = new WriteHandler(loopContext, producers, partitions);
 
     for (int groupId : host.getStoredGroupIds()) {
       if (GroupIds.isPartition(groupId)) {

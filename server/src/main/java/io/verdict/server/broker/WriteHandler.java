@@ -10,6 +10,8 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.runtime.EnumCounter;
+import io.verdict.server.runtime.LoopContext;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,12 +31,14 @@ public final class WriteHandler {
   private static final long NO_PRODUCER_ID = -1;
 
   private final ClusterView cluster;
+  private final EnumCounter<ErrorCode> results;
   private final ProducerRegistry producers;
   private final Int2ObjectHashMap<Partition> partitions;
 
   WriteHandler(
-      ClusterView cluster, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
-    this.cluster = cluster;
+      LoopContext context, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
+    this.cluster = context.cluster();
+    this.results = context.metrics().writeResults();
     this.producers = producers;
     this.partitions = partitions;
   }
@@ -45,7 +49,8 @@ public final class WriteHandler {
    * sequence older than the known ones is WRITE_REJECTED. A malformed batch is INVALID_REQUEST, and
    * {@link RecordBatches#validateBatch} names its defect.
    */
-  public void appendKafkaBatch(int groupId, byte[] batch, WriteCallback callback) {
+  public void appendKafkaBatch(int groupId, byte[] batch, WriteCallback onComplete) {
+    WriteCallback callback = countResults(onComplete);
     Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
     if (partition == null) {
       return;
@@ -79,7 +84,8 @@ public final class WriteHandler {
       int timeoutMillis,
       String principal,
       byte[] batch,
-      WriteCallback callback) {
+      WriteCallback onComplete) {
+    WriteCallback callback = countResults(onComplete);
     if (admitBatch(groupId, batch, /* isNative= */ false, callback) == null) {
       return;
     }
@@ -124,8 +130,10 @@ public final class WriteHandler {
     int groupId = write.groupId();
     long sequence = write.writeSequence();
     WriteCallback callback =
-        (error, baseOffset) ->
-            connection.send(new WriteResponse(groupId, sequence, error, baseOffset));
+        (error, baseOffset) -> {
+          results.incrementCount(error);
+          connection.send(new WriteResponse(groupId, sequence, error, baseOffset));
+        };
     byte[] batch = write.batch();
     if (admitBatch(groupId, batch, /* isNative= */ true, callback) == null) {
       return;
@@ -261,5 +269,12 @@ public final class WriteHandler {
     return groupId < metadata.getNextGroupId() && metadata.getPartition(groupId) == null
         ? ErrorCode.UNKNOWN_TOPIC
         : ErrorCode.NOT_LEADER;
+  }
+
+  private WriteCallback countResults(WriteCallback callback) {
+    return (error, baseOffset) -> {
+      results.incrementCount(error);
+      callback.onComplete(error, baseOffset);
+    };
   }
 }

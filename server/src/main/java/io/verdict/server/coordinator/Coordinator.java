@@ -14,6 +14,7 @@ import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.Forwardable;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
@@ -23,6 +24,7 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
@@ -102,6 +104,15 @@ public final class Coordinator {
   }
 
   private void registerTransactionHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        GetTransactionOwner.class,
+        (connection, message) ->
+            routeToLeader(
+                message.transactionId().shard() >= 0
+                    && message.transactionId().shard() < shardCount,
+                message.transactionId().shard(),
+                leader -> leader.transactions().reportOwner(connection, message, false),
+                error -> connection.send(new TransactionOwner(message.requestId(), error, ""))));
     dispatcher.register(
         CommitTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));

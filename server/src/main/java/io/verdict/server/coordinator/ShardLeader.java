@@ -23,8 +23,7 @@ record ShardLeader(
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     TransactionManager transactions =
-        new TransactionManager(
-            state, store, log, keys, context.cluster(), context.authorizer(), config);
+        new TransactionManager(state, store, log, keys, context, config);
     return new ShardLeader(
         log,
         transactions,

@@ -2,11 +2,16 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
+import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.security.Authorizer;
 import java.io.IOException;
 import java.util.HashMap;
@@ -35,6 +40,8 @@ final class TransactionManager {
   private final KeyManager keys;
   private final ClusterView cluster;
   private final Authorizer authorizer;
+  private final Clock clock;
+  private final LoopMetrics metrics;
   private final int maxPendingRequests;
   private final Map<TransactionId, PendingDecision> pendingDecisions = new HashMap<>();
 
@@ -56,10 +63,12 @@ final class TransactionManager {
   /** A transaction whose key is being read or whose record is uncommitted. */
   private static final class PendingDecision {
     final TransactionRequest request;
+    final long startNanos;
     int[] participantGroupIds;
     @Nullable Set<Requester> laterRequesters;
 
-    PendingDecision(TransactionRequest request) {
+    PendingDecision(TransactionRequest request, long startNanos) {
+      this.startNanos = startNanos;
       this.request = request;
       this.participantGroupIds = request.participantGroupIds();
     }
@@ -82,20 +91,47 @@ final class TransactionManager {
       ShardStore store,
       LeaderLog log,
       KeyManager keys,
-      ClusterView cluster,
-      Authorizer authorizer,
+      LoopContext context,
       CoordinatorConfig config) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.keys = keys;
-    this.cluster = cluster;
-    this.authorizer = authorizer;
+    this.cluster = context.cluster();
+    this.authorizer = context.authorizer();
+    this.clock = context.loop();
+    this.metrics = context.metrics();
     this.maxPendingRequests = config.maxPendingRequests();
   }
 
   void handleRequest(TransactionRequest request) {
     handleRequest(request, false);
+  }
+
+  /** Reports who opened a transaction's epoch; its absence counts only if {@code confirmed}. */
+  void reportOwner(Connection connection, GetTransactionOwner request, boolean confirmed) {
+    TransactionId id = request.transactionId();
+    long requestId = request.requestId();
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    if (epoch != null) {
+      connection.send(new TransactionOwner(requestId, ErrorCode.NONE, epoch.getPrincipal()));
+    } else if (store.getPendingQueryCount() + log.getWaitingTaskCount() >= maxPendingRequests) {
+      connection.send(new TransactionOwner(requestId, ErrorCode.OVERLOADED, ""));
+    } else {
+      store.runQuery(
+          schema -> Optional.ofNullable(schema.getClosedEpoch(id.producerId(), id.epoch())),
+          closed -> {
+            ErrorCode error = confirmed ? ErrorCode.UNKNOWN_PRODUCER : log.getResolutionError();
+            if (closed.isPresent()) {
+              connection.send(
+                  new TransactionOwner(requestId, ErrorCode.NONE, closed.get().getPrincipal()));
+            } else if (error != ErrorCode.NONE) {
+              connection.send(new TransactionOwner(requestId, error, ""));
+            } else {
+              log.confirmLeadership(() -> reportOwner(connection, request, true));
+            }
+          });
+    }
   }
 
   /** Returns whether a request or an inquiry shows that an undecided transaction has begun. */
@@ -224,7 +260,7 @@ final class TransactionManager {
       sendUndecided(request, error);
       return;
     }
-    PendingDecision pending = new PendingDecision(request);
+    PendingDecision pending = new PendingDecision(request, clock.getMonotonicNanos());
     pendingDecisions.put(request.id(), pending);
     if (request.commit()) {
       pendingCommitCount++;
@@ -292,6 +328,12 @@ final class TransactionManager {
     if (pending.request.commit()) {
       pendingCommitCount--;
     }
+    AbortReason abortReason = decision.abortReason();
+    if (abortReason == null) {
+      metrics.commitLatency().recordDuration(clock.getMonotonicNanos() - pending.startNanos);
+    } else {
+      metrics.aborts().incrementCount(abortReason);
+    }
     pending.request.requester().sendDecision(id, decision, state.getLogTimeMillis());
     if (pending.laterRequesters != null) {
       sendDecision(pending.laterRequesters, id, decision);
@@ -344,6 +386,9 @@ final class TransactionManager {
   }
 
   private void sendUndecided(TransactionRequest request, ErrorCode error) {
+    if (error != ErrorCode.NONE) {
+      metrics.decisionRefusals().incrementCount(error);
+    }
     request.requester().sendUndecided(request.id(), error, state.getLogTimeMillis());
   }
 

@@ -25,6 +25,7 @@ import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.Worker;
 import io.verdict.server.security.AccessPolicy;
@@ -197,7 +198,15 @@ public final class Node {
       dispatcher.setClientGuard(new MessageGuard(authorizer, cluster.getMetadata())::admitMessage);
     }
     LoopContext context =
-        new LoopContext(identity, loop, loopIndex, loops.size(), dispatcher, cluster, authorizer);
+        new LoopContext(
+            identity,
+            loop,
+            loopIndex,
+            loops.size(),
+            dispatcher,
+            cluster,
+            authorizer,
+            new LoopMetrics());
     DiscoveryHandler.register(context);
     new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos())
         .registerHandlers();

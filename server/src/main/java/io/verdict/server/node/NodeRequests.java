@@ -8,6 +8,7 @@ import io.verdict.protocol.message.NodeMessage.RecoveryReport;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
+import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,11 @@ record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSup
                     context.loopCount(),
                     cpuNanos.getAsLong(),
                     counts.stream().mapToInt(LeaderCounts::servingCount).sum(),
-                    counts.stream().mapToInt(LeaderCounts::underReplicatedCount).sum())));
+                    counts.stream().mapToInt(LeaderCounts::underReplicatedCount).sum(),
+                    LatencyHistogram.sumBucketCounts(
+                        loops.get().stream()
+                            .map(loop -> loop.context().metrics().commitLatency())
+                            .toList()))));
   }
 
   private void recoverGroups(Connection connection, RecoverGroups request) {

@@ -47,7 +47,7 @@ public record SecuritySettings(Settings settings, Path baseDirectory) {
   }
 
   /** Rejects incomplete TLS settings, and an exposed listener without authentication. */
-  void checkListener(Address listener) throws UnknownHostException {
+  void checkListener(Setting listenerSetting, Address listener) throws UnknownHostException {
     boolean plaintext = getProtocol() == SecurityProtocol.PLAINTEXT;
     for (Setting setting : REQUIRED_WITH_TLS) {
       if (settings.getText(setting).isEmpty() != plaintext) {
@@ -59,7 +59,8 @@ public record SecuritySettings(Settings settings, Path baseDirectory) {
         && plaintext
         && !InetAddress.getByName(listener.host()).isLoopbackAddress()) {
       throw new IllegalArgumentException(
-          "listener="
+          listenerSetting.getKey()
+              + "="
               + listener
               + " is not a loopback address, and clients are not authenticated."
               + " Set security.protocol to SSL or SASL_SSL, or allow.unauthenticated=true");

@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.protocol.netty.NettyNetwork;
@@ -41,7 +42,11 @@ public final class ServerProcess {
   public ServerProcess(Settings settings, Path baseDirectory) throws IOException {
     NodeConfig config = NodeConfig.parseSettings(settings);
     SecuritySettings security = new SecuritySettings(settings, baseDirectory);
-    security.checkListener(config.listener());
+    security.checkListener(Setting.LISTENER, config.listener());
+    Address httpListener = HttpSettings.parseListener(settings);
+    if (httpListener != null) {
+      security.checkListener(Setting.HTTP_LISTENER, httpListener);
+    }
     AccessPolicy accessPolicy = security.createPolicy();
     NodeAuthenticator authenticator = security.createAuthenticator();
     ClientLimits clientLimits =
@@ -84,6 +89,9 @@ public final class ServerProcess {
     EventLoop firstLoop = network.getLoops().get(0);
     firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
+    if (httpListener != null) {
+      HttpSettings.startService(httpListener, security, config, node, authenticator);
+    }
     if (faults != null) {
       var unused = node.getServingLoops().thenAccept(loops -> serveFaultRequests(faults, loops));
     }

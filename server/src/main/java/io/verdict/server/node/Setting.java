@@ -12,6 +12,10 @@ public enum Setting {
       null, "The data directory, relative to the configuration file. It is created if absent."),
   LISTENER("127.0.0.1:9092", "The address for nodes, native clients and Kafka clients."),
   ADVERTISED_LISTENER("", "The address by which others reach this node. Empty means `listener`."),
+  HTTP_LISTENER("", "The address of the status page, metrics and HTTP API. Empty disables them."),
+  HTTP_ALLOWED_HOSTS(
+      "",
+      "Further host names by which a `PLAINTEXT` node's `http.listener` may be addressed, separated by commas."),
   SECURITY_PROTOCOL(
       "PLAINTEXT",
       "`PLAINTEXT`; `SSL`, where clients need a certificate; or `SASL_SSL`, which also accepts SCRAM."),
@@ -34,7 +38,7 @@ public enum Setting {
   MAX_CONNECTIONS("50000", "The limit on native and Kafka client connections to this node."),
   ALLOW_UNAUTHENTICATED(
       "false",
-      "Permits a `listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),
+      "Permits a `listener` or `http.listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
   EVENT_LOOP_COUNT("0", "The number of event loops. 0 means half the processors, at most 8."),
   KEY_RETENTION_MS(

@@ -152,6 +152,19 @@ public final class RaftHost implements ReplicaHost {
     return new LeaderCounts(servingCount, underReplicatedCount);
   }
 
+  /** Returns the most committed entries that a reachable follower of this loop's leaders lacks. */
+  public long getMaxReplicaLag() {
+    long maxLag = 0;
+    for (RaftReplica replica : replicas.values()) {
+      if (replica.isLeader()) {
+        for (int peerId : replica.getPeerIds()) {
+          maxLag = Math.max(maxLag, replica.getReplicaLag(peerId));
+        }
+      }
+    }
+    return maxLag;
+  }
+
   /** Starts to hand over each elected group that this loop leads. Returns whether there is one. */
   public boolean transferElectedLeaderships() {
     List<RaftReplica> leaders =

@@ -14,7 +14,8 @@ public record LoopContext(
     int loopCount,
     MessageDispatcher dispatcher,
     ClusterView cluster,
-    Authorizer authorizer) {
+    Authorizer authorizer,
+    LoopMetrics metrics) {
   /** Creates the context of a node that does not authenticate its clients. */
   public LoopContext(
       NodeIdentity identity,
@@ -23,7 +24,15 @@ public record LoopContext(
       int loopCount,
       MessageDispatcher dispatcher,
       ClusterView cluster) {
-    this(identity, loop, loopIndex, loopCount, dispatcher, cluster, Authorizer.UNRESTRICTED);
+    this(
+        identity,
+        loop,
+        loopIndex,
+        loopCount,
+        dispatcher,
+        cluster,
+        Authorizer.UNRESTRICTED,
+        new LoopMetrics());
   }
 
   public boolean ownsGroup(int groupId) {

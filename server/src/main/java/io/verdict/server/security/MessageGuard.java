@@ -32,6 +32,7 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
@@ -40,6 +41,7 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.message.FaultMessage.ClearFaults;
@@ -104,6 +106,10 @@ public final class MessageGuard {
   }
 
   private void addTransactionRules() {
+    addRule(
+        GetTransactionOwner.class,
+        (principal, request) -> authorizeOnCluster(principal, DESCRIBE),
+        (request, error) -> new TransactionOwner(request.requestId(), error, ""));
     addRule(
         DescribeProducers.class,
         (principal, describe) ->

@@ -9,7 +9,9 @@ import io.verdict.protocol.security.ScramVerifier;
 import io.verdict.protocol.security.TlsContext;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
 import javax.security.sasl.SaslException;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -72,6 +74,18 @@ public final class NodeAuthenticator implements Authenticator {
       throw new SaslException("The node's security.protocol=SSL accepts certificates only");
     }
     return new ScramExchange(mechanism, user -> findVerifier(loopIndex, user));
+  }
+
+  public boolean acceptsPasswords() {
+    return scramEnabled;
+  }
+
+  /** Returns a user's verifier for each mechanism that has one. The loop must be the caller. */
+  public List<ScramVerifier> findVerifiers(int loopIndex, String userName) {
+    return Stream.of("SCRAM-SHA-512", "SCRAM-SHA-256")
+        .map(mechanism -> findVerifier(loopIndex, new ScramUser(userName, mechanism)))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** A node's principal is a super user, which a password must not be able to impersonate. */

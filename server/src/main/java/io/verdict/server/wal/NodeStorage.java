@@ -5,6 +5,7 @@ import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.Disk;
+import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -183,6 +184,11 @@ public final class NodeStorage implements AutoCloseable {
   /** Returns the store of the groups that {@link GroupIds#getLoopIndex} assigns to a loop. */
   public LogStore getLogStore(int loopIndex) {
     return stores.get(loopIndex);
+  }
+
+  /** Returns the times to write and sync one WAL frame. */
+  public LatencyHistogram getSyncLatency() {
+    return walWriter.getSyncLatency();
   }
 
   public StorageMetrics getMetrics() {

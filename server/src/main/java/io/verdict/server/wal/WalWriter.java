@@ -2,6 +2,7 @@ package io.verdict.server.wal;
 
 import io.verdict.protocol.net.Clock;
 import io.verdict.server.runtime.Disk.DiskFullException;
+import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -30,8 +30,7 @@ final class WalWriter {
   private final Worker worker;
   private final WalFilePool filePool;
   private final Clock clock;
-  private final AtomicLong syncCount = new AtomicLong();
-  private final AtomicLong syncNanos = new AtomicLong();
+  private final LatencyHistogram syncLatency = new LatencyHistogram();
   private volatile Location syncedLocation;
 
   // Written while holding the lock on this object.
@@ -88,11 +87,15 @@ final class WalWriter {
   }
 
   long getSyncCount() {
-    return syncCount.get();
+    return syncLatency.getCount();
   }
 
   long getSyncNanos() {
-    return syncNanos.get();
+    return syncLatency.getTotalNanos();
+  }
+
+  LatencyHistogram getSyncLatency() {
+    return syncLatency;
   }
 
   /** Makes the last seal durable if nothing was written since the previous call. */
@@ -171,8 +174,7 @@ final class WalWriter {
     file.sync();
     offset += frameBytes;
     sealNeeded = true;
-    syncCount.incrementAndGet();
-    syncNanos.addAndGet(clock.getMonotonicNanos() - startNanos);
+    syncLatency.recordDuration(clock.getMonotonicNanos() - startNanos);
   }
 
   /** Without a spare file the current one grows, which is slower but never waits. */

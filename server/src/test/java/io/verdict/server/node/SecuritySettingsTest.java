@@ -50,6 +50,6 @@ class SecuritySettingsTest {
   private static void checkListener(String host, Map<String, String> entries)
       throws UnknownHostException {
     new SecuritySettings(new Settings(entries, Map.of()), Path.of("."))
-        .checkListener(new Address(host, 9092));
+        .checkListener(Setting.LISTENER, new Address(host, 9092));
   }
 }

@@ -37,6 +37,7 @@ class MessageGuardTest {
             "ProducerDescriptions",
             "ProtocolError",
             "RecoveryReport",
+            "TransactionOwner",
             "TransactionStatus",
             "WriteOffsetsResponse",
             "WriteResponse");

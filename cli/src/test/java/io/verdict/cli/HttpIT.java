@@ -1,0 +1,321 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import io.verdict.client.Aborted;
+import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.node.ServerProcess;
+import io.verdict.server.node.Settings;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The HTTP service of real processes without TLS. */
+class HttpIT {
+  private static final String TOOLS_VARIABLE = "VERDICT_MONITORING_TOOLS";
+  private static final List<ProducerRecord<String, String>> ORDER =
+      List.of(new ProducerRecord<>("orders", "key", "value"));
+
+  private static TestCluster cluster;
+  private static VerdictProducer<String, String> producer;
+  private static HttpProbe controller;
+  private static HttpProbe broker;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startCluster(1, 1);
+    LocalNode brokerNode = cluster.processes().getNode(2);
+    assertThat(brokerNode.readHttpUrl()).isNull();
+    brokerNode.killProcess();
+    Files.writeString(
+        brokerNode.directory().resolve(LocalNode.CONFIG_FILE),
+        "http.listener=127.0.0.1:"
+            + FreePorts.findRange(1)
+            + "\nhttp.allowed.hosts=support.example\n"
+            + Files.readString(brokerNode.directory().resolve(LocalNode.CONFIG_FILE))
+                .replace("http.listener=\n", ""));
+    cluster.processes().startCluster();
+    controller = createProbe(cluster, 1);
+    broker = createProbe(cluster, 2);
+    assertThat(
+            cluster
+                .runClientCommand(
+                    "topic create orders --partitions 1 --replication-factor 1".split(" "))
+                .exitCode())
+        .isZero();
+    Map<String, Object> properties = cluster.createClientProperties();
+    properties.put("transaction.timeout.ms", 300_000);
+    producer = VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    try {
+      producer.close();
+    } finally {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void readsWithoutDecidingAndResolvesForGood() throws Exception {
+    Transaction transaction = openTransaction();
+    assertThat(broker.getStatus(transaction.getHandle()).getField("outcome")).isEqualTo("OPEN");
+    assertThat(broker.resolveOutcome("handle", transaction.getHandle()).getField("outcome"))
+        .isEqualTo("ABORTED");
+    assertThat(producer.commitTransaction(transaction)).isInstanceOf(Aborted.class);
+    assertThat(controller.getStatus(transaction.getHandle()).getField("reason"))
+        .isEqualTo("RESOLVED");
+  }
+
+  @Test
+  void reportsKeysAsTheCommandLineDoes() throws Exception {
+    String key = "order/1 +ü;&=%";
+    assertThat(broker.lookupKey(key).getField("outcome")).isEqualTo("NOT_FOUND");
+    Committed committed = (Committed) producer.commitRecords(key, ORDER);
+    ObjectMapper json = new ObjectMapper();
+    assertThat(json.readTree(broker.lookupKey(key).body()))
+        .isEqualTo(
+            json.readTree(
+                cluster.runClientCommand("txn", "lookup", "--key", key, "--json").output()));
+    assertThat(broker.resolveOutcome("key", key).getField("handle"))
+        .isEqualTo(committed.handle().toString());
+    assertThat(broker.resolveOutcome("handle", committed.handle()).getField("outcome"))
+        .isEqualTo("COMMITTED");
+    assertThat(broker.resolveOutcome("key", "cancelled").getField("outcome")).isEqualTo("CLOSED");
+    assertThat(producer.commitRecords("cancelled", ORDER)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void rejectsInvalidAndCrossSiteRequestsWithoutEffect() throws Exception {
+    String body = "{\"key\": \"intact\"}";
+    assertThat(controller.getPath("/v1/resolve?key=intact").statusCode()).isEqualTo(405);
+    assertThat(controller.postResolve("text/plain", body).statusCode()).isEqualTo(415);
+    assertThat(
+            controller
+                .withHeader("Origin", "http://other.example")
+                .resolveOutcome("key", "intact")
+                .statusCode())
+        .isEqualTo(403);
+    for (String invalid :
+        List.of(
+            "",
+            "[1]",
+            "{\"key\": 1}",
+            "{\"key\": \"\"}",
+            body + "x",
+            "{\"key\": \"a\", \"key\": \"intact\"}",
+            "{\"handle\": \"txn1-x\"}")) {
+      assertThat(controller.postResolve("application/json", invalid).statusCode())
+          .as(invalid)
+          .isEqualTo(400);
+    }
+    TransactionHandle foreign =
+        new TransactionHandle(new UUID(1, 2), new TransactionId(1, 0, 0, 0));
+    assertThat(controller.resolveOutcome("handle", foreign).getField("message"))
+        .contains("belongs to cluster");
+    assertThat(readStatusLine("POST /v1/resolve", "localhost\r\nContent-Length: 9000"))
+        .contains("413");
+    assertThat(readStatusLine("GET /" + "x".repeat(5_000), "localhost")).contains("400");
+    assertThat(readStatusLine("GET /v1/lookup?key=ü", "localhost")).contains("400");
+    assertThat(readStatusLine("GET /v1/lookup?key=a", "other.example")).contains("403");
+    assertThat(readStatusLine("GET /v1/lookup?key=a", "Support.example:80")).contains("200");
+    assertThat(controller.lookupKey("intact").getField("outcome")).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void countsOutcomesAndOpenTransactions() throws Exception {
+    Map<String, Double> before = readMetrics(controller);
+    Transaction transaction = openTransaction();
+    assertThat(producer.commitRecords("counted", ORDER)).isInstanceOf(Committed.class);
+    await()
+        .untilAsserted(
+            () -> {
+              Map<String, Double> metrics = readMetrics(broker);
+              assertThat(metrics.get("verdict_oldest_open_transaction_seconds")).isPositive();
+              assertThat(metrics).containsEntry("verdict_last_stable_offset_lag_records", 2.0);
+              assertThat(metrics.get("verdict_writes_total")).isGreaterThanOrEqualTo(2);
+              assertThat(metrics.get("verdict_fsync_seconds_count")).isPositive();
+            });
+    controller.resolveOutcome("handle", transaction.getHandle());
+    producer.abortTransaction(transaction);
+    Map<String, Double> after = readMetrics(controller);
+    for (String name :
+        List.of(
+            "verdict_commits_total",
+            "verdict_commit_latency_seconds_count",
+            "verdict_aborts_total{reason=\"RESOLVED\"}")) {
+      assertThat(after.get(name)).as(name).isEqualTo(Objects.requireNonNull(before.get(name)) + 1);
+    }
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(readMetrics(broker))
+                    .containsEntry("verdict_last_stable_offset_lag_records", 0.0));
+  }
+
+  @Test
+  void exportsEveryMetricThatTheAlertsAndTheManualName() throws Exception {
+    String text =
+        Files.readString(Path.of("../config/alerts.yml"))
+            + Files.readString(Path.of("../docs/monitoring.md"));
+    assertThat(controller.getPath("/metrics").body())
+        .contains(
+            Pattern.compile("verdict_\\w+")
+                .matcher(text)
+                .results()
+                .map(match -> match.group())
+                .toList());
+  }
+
+  @Test
+  void staysHealthyButGivesNoOutcomeWithoutQuorum() throws Exception {
+    try (TestCluster controllers = TestCluster.startCluster(2, 0)) {
+      HttpProbe survivor = createProbe(controllers, 1);
+      await().until(() -> survivor.getPath("/ready").statusCode() == 200);
+      controllers.processes().getNode(2).killProcess();
+      HttpProbe.Reply reply = survivor.resolveOutcome("key", "undecided");
+      assertThat(reply.statusCode()).isEqualTo(503);
+      assertThat(reply.body()).doesNotContain("outcome");
+      assertThat(survivor.getPath("/ready").statusCode()).isEqualTo(503);
+      assertThat(survivor.getPath("/health").statusCode()).isEqualTo(200);
+      assertThat(readMetrics(survivor))
+          .containsEntry("verdict_controller_groups_without_quorum", 6.0);
+    }
+  }
+
+  @Test
+  void refusesAnExposedListenerWithoutAuthentication(@TempDir Path directory) {
+    Settings settings =
+        new Settings(
+            Map.of(
+                "node.id",
+                "1",
+                "process.roles",
+                "controller",
+                "controllers",
+                "1@127.0.0.1:9092",
+                "data.dir",
+                "data",
+                "http.listener",
+                "0.0.0.0:8080"),
+            Map.of());
+    assertThatThrownBy(() -> new ServerProcess(settings, directory))
+        .hasMessageContaining("http.listener=0.0.0.0:8080 is not a loopback address");
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = TOOLS_VARIABLE, matches = ".+")
+  void passesPromtool(@TempDir Path directory) throws Exception {
+    Path metrics =
+        Files.writeString(directory.resolve("metrics"), controller.getPath("/metrics").body());
+    Process promtool =
+        new ProcessBuilder("promtool", "check", "metrics")
+            .redirectInput(metrics.toFile())
+            .redirectErrorStream(true)
+            .start();
+    checkSuccess(promtool);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = TOOLS_VARIABLE, matches = ".+")
+  void showsTheStatusPageInChromium() throws Exception {
+    String key = "<img src=x onerror=alert(1)>";
+    assertThat(producer.commitRecords(key, ORDER)).isInstanceOf(Committed.class);
+    Transaction transaction = openTransaction();
+    ProcessBuilder command =
+        new ProcessBuilder(
+            "node",
+            "src/test/resources/status_page.js",
+            broker.url(),
+            transaction.getHandle().toString(),
+            key);
+    command.environment().put("NODE_PATH", System.getenv(TOOLS_VARIABLE) + "/node_modules");
+    Process browser = command.redirectErrorStream(true).start();
+    try {
+      for (int index = 0; !browser.waitFor(100, TimeUnit.MILLISECONDS); index++) {
+        assertThat(producer.commitRecords("load-" + index, ORDER)).isInstanceOf(Committed.class);
+      }
+      checkSuccess(browser);
+    } finally {
+      browser.destroy();
+      controller.resolveOutcome("handle", transaction.getHandle());
+      producer.abortTransaction(transaction);
+    }
+  }
+
+  private static void checkSuccess(Process process) throws Exception {
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  private static HttpProbe createProbe(TestCluster target, int nodeId) throws IOException {
+    return new HttpProbe(
+        HttpClient.newHttpClient(),
+        Objects.requireNonNull(target.processes().getNode(nodeId).readHttpUrl()),
+        List.of());
+  }
+
+  private static Transaction openTransaction() {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, ORDER.get(0));
+    producer.flushTransaction(transaction);
+    return transaction;
+  }
+
+  private static Map<String, Double> readMetrics(HttpProbe node) throws Exception {
+    return node.getPath("/metrics")
+        .body()
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .map(line -> Splitter.on(' ').splitToList(line))
+        .collect(
+            Collectors.toMap(fields -> fields.get(0), fields -> Double.valueOf(fields.get(1))));
+  }
+
+  /** Sends the broker a request that the JDK's client would refuse to send. */
+  private static String readStatusLine(String requestLine, String hostAndHeaders)
+      throws IOException {
+    Address address = Objects.requireNonNull(cluster.processes().getNode(2).readHttpListener());
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket
+          .getOutputStream()
+          .write(
+              (requestLine
+                      + " HTTP/1.1\r\nConnection: close\r\nHost: "
+                      + hostAndHeaders
+                      + "\r\n\r\n")
+                  .getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+}

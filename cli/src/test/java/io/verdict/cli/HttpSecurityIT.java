@@ -1,0 +1,143 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Authentication and authorization of the HTTP service, against real processes. */
+class HttpSecurityIT {
+  private static SecureCluster secure;
+  private static HttpProbe anonymous;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    secure = SecureCluster.startCluster(directory, 1, 1);
+    secure.runAdminCommand("topic create orders --partitions 1 --replication-factor 1");
+    anonymous = createProbe(null);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    try {
+      assertThat(secure.cluster().processes().getNode(1).getLogFile())
+          .content()
+          .doesNotContain(SecureCluster.USER_PASSWORD, "wrong-password");
+    } finally {
+      secure.close();
+    }
+  }
+
+  @Test
+  void authenticatesEverythingButTheProbes() throws Exception {
+    assertThat(anonymous.getPath("/health").statusCode()).isEqualTo(200);
+    assertThat(anonymous.getPath("/ready").statusCode()).isEqualTo(200);
+    HttpProbe monitor = createUser("monitor", "--operation describe --cluster");
+    List<HttpProbe> rejected =
+        List.of(
+            anonymous,
+            anonymous.withPassword("monitor", "wrong-password"),
+            anonymous.withPassword("monitor", ""),
+            anonymous.withPassword("nobody", "wrong-password"),
+            anonymous.withHeader("Authorization", "Basic !"),
+            createUser("node"));
+    for (String path : List.of("/", "/metrics", "/v1/cluster", "/v1/lookup?key=a")) {
+      for (HttpProbe probe : rejected) {
+        assertThat(probe.getPath(path).statusCode())
+            .as("%s with %s", path, probe.headers())
+            .isEqualTo(401);
+      }
+    }
+    for (String path : List.of("/metrics", "/v1/cluster")) {
+      assertThat(monitor.getPath(path).statusCode()).isEqualTo(200);
+      assertThat(createProbe("admin").getPath(path).statusCode()).isEqualTo(200);
+      assertThat(createProbe("reader").getPath(path).statusCode()).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void separatesResolvingFromReadingKeys() throws Exception {
+    HttpProbe reader = createUser("key-reader", "--operation describe --key order- --prefix");
+    HttpProbe resolver = createUser("key-resolver", "--operation resolve --key order- --prefix");
+    assertThat(reader.lookupKey("refund-1").statusCode()).isEqualTo(403);
+    assertThat(reader.resolveOutcome("key", "order-1").statusCode()).isEqualTo(403);
+    assertThat(reader.lookupKey("order-1").getField("outcome")).isEqualTo("NOT_FOUND");
+    assertThat(resolver.resolveOutcome("key", "refund-1").statusCode()).isEqualTo(403);
+    assertThat(resolver.resolveOutcome("key", "order-1").getField("outcome")).isEqualTo("CLOSED");
+  }
+
+  @Test
+  void authorizesATransactionByItsOwner() throws Exception {
+    Map<String, Object> properties =
+        secure.createUser("checkout", "--operation write --topic orders");
+    HttpProbe owner = anonymous.withPassword("checkout", SecureCluster.USER_PASSWORD);
+    HttpProbe reader =
+        createUser("support", "--operation describe --transactions-of User:checkout");
+    HttpProbe resolver =
+        createUser("operator", "--operation resolve --transactions-of User:checkout");
+    HttpProbe other = createUser("other", "--operation resolve --transactions-of User:billing");
+    TransactionHandle handle;
+    try (VerdictProducer<String, String> producer =
+        VerdictProducer.open(properties, new StringSerializer(), new StringSerializer())) {
+      Transaction transaction = producer.beginTransaction();
+      handle = transaction.getHandle();
+      producer.sendRecord(transaction, new ProducerRecord<>("orders", "value"));
+      assertThat(other.getStatus(handle).statusCode()).isEqualTo(403);
+      assertThat(other.resolveOutcome("handle", handle).statusCode()).isEqualTo(403);
+      assertThat(reader.resolveOutcome("handle", handle).statusCode()).isEqualTo(403);
+      assertThat(reader.getStatus(handle).getField("outcome")).isEqualTo("OPEN");
+      assertThat(owner.getStatus(handle).getField("outcome")).isEqualTo("OPEN");
+      assertThat(resolver.resolveOutcome("handle", handle).getField("outcome"))
+          .isEqualTo("ABORTED");
+    }
+    // The producer's epoch has ended.
+    assertThat(reader.getStatus(handle).getField("outcome")).isEqualTo("ABORTED");
+    assertThat(other.getStatus(handle).statusCode()).isEqualTo(403);
+    TransactionHandle unissued =
+        new TransactionHandle(handle.clusterId(), new TransactionId(1L << 40, 0, 0, 0));
+    assertThat(reader.getStatus(unissued).getField("error")).isEqualTo("UNKNOWN_PRODUCER");
+  }
+
+  private static HttpProbe createUser(String name, String... aclOptions) throws IOException {
+    secure.createUser(name, aclOptions);
+    return anonymous.withPassword(name, SecureCluster.USER_PASSWORD);
+  }
+
+  private static HttpProbe createProbe(@Nullable String certificateName) throws Exception {
+    char[] password = SecureCluster.STORE_PASSWORD.toCharArray();
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(KeyStore.getInstance(secure.directory().resolve("trust.p12").toFile(), password));
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(
+        certificateName == null
+            ? null
+            : KeyStore.getInstance(
+                secure.directory().resolve(certificateName + ".p12").toFile(), password),
+        password);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return new HttpProbe(
+        HttpClient.newBuilder().sslContext(context).build(),
+        Objects.requireNonNull(secure.cluster().processes().getNode(1).readHttpUrl()),
+        List.of());
+  }
+}

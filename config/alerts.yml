@@ -1,0 +1,73 @@
+# Prometheus alert rules for a scrape job named "verdict". See docs/monitoring.md.
+groups:
+  - name: verdict
+    rules:
+      - alert: VerdictNodeDown
+        expr: up{job="verdict"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer scrapes.
+      - alert: VerdictNoControllerQuorum
+        expr: verdict_controller_groups_without_quorum > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The node sees no quorum for a shard or the metadata log.
+      - alert: VerdictPartitionsOffline
+        expr: max by (job) (verdict_offline_partitions) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Partitions have no leader or no live majority.
+      - alert: VerdictReadersBlocked
+        expr: verdict_oldest_open_transaction_seconds > 90
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A transaction has held back consumers for over 90 s.
+      - alert: VerdictUnderReplicated
+        expr: verdict_under_replicated_groups > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Groups led by the node have a missing or lagging replica.
+      - alert: VerdictCommitsSlow
+        expr: histogram_quantile(0.99, rate(verdict_commit_latency_seconds_bucket[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 commit latency is above 500 ms.
+      - alert: VerdictFsyncSlow
+        expr: histogram_quantile(0.99, rate(verdict_fsync_seconds_bucket[5m])) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 fsync time is above 200 ms.
+      - alert: VerdictFrequentElections
+        expr: sum by (job) (increase(verdict_elections_total[10m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: The controllers held over 20 elections in 10 minutes.
+      - alert: VerdictCommitsRefused
+        expr: rate(verdict_decision_refusals_total{error=~"OVERLOADED|NO_QUORUM|DISK_FULL"}[2m]) > 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard leader keeps refusing requests.
+      - alert: VerdictWritesRefused
+        expr: rate(verdict_write_refusals_total{error=~"OVERLOADED|NO_QUORUM|DISK_FULL"}[2m]) > 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: A broker keeps refusing writes.
+      - alert: VerdictDiskFull
+        expr: verdict_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses writes for lack of disk space.
+      - alert: VerdictCorruptData
+        expr: increase(verdict_corrupt_reads_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A segment on the node could not be read.

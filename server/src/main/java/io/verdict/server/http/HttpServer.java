@@ -1,0 +1,192 @@
+package io.verdict.server.http;
+
+import com.google.common.base.Suppliers;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Address;
+import io.verdict.server.security.NodeAuthenticator;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts HTTP connections on a thread of its own, so that they cannot delay the event loops. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection.
+public final class HttpServer extends ChannelInitializer<Channel> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+  private static final int MAX_CONNECTIONS = 256;
+  private static final int MAX_BODY_BYTES = 8_192;
+
+  /** The time to send a request and receive its response, which also ends idle connections. */
+  private static final long EXCHANGE_TIMEOUT_SECONDS = 30;
+
+  private final Router router;
+  private final @Nullable NodeAuthenticator authenticator;
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
+
+  /** Separate from the connections, because a request continues after its client disconnects. */
+  private final Semaphore requestPermits = new Semaphore(MAX_CONNECTIONS);
+
+  private HttpServer(Router router, @Nullable NodeAuthenticator authenticator) {
+    this.router = router;
+    this.authenticator = authenticator;
+  }
+
+  /**
+   * Listens until the process exits.
+   *
+   * @param authenticator null for a node without TLS and authentication
+   * @param hostNames the names by which a node without TLS may be addressed
+   * @param clientProperties those of an admin client with the node's own permissions
+   */
+  public static void startServer(
+      Address listener,
+      ObservedNode node,
+      @Nullable NodeAuthenticator authenticator,
+      List<String> hostNames,
+      Map<String, String> clientProperties)
+      throws IOException {
+    Router router =
+        new Router(
+            node,
+            new AccessControl(node, authenticator, hostNames),
+            Suppliers.memoize(() -> VerdictAdmin.open(clientProperties)));
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(
+                new MultiThreadIoEventLoopGroup(
+                    1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory()))
+            .channel(NioServerSocketChannel.class)
+            .childHandler(new HttpServer(router, authenticator))
+            .bind(listener.host(), listener.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on http.listener=" + listener + ": " + binding.cause(), binding.cause());
+    }
+    LOG.info("Serving {} on {}", authenticator == null ? "HTTP" : "HTTPS", listener);
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    if (!connectionPermits.tryAcquire()) {
+      channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(closed -> connectionPermits.release());
+    if (authenticator != null) {
+      channel.pipeline().addLast(new SslHandler(authenticator.getTls().createServerEngine()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(),
+            new HttpServerKeepAliveHandler(),
+            new HttpObjectAggregator(MAX_BODY_BYTES, true),
+            new ExchangeHandler());
+  }
+
+  private CompletableFuture<Response> handleRequest(Request request) {
+    if (!requestPermits.tryAcquire()) {
+      return CompletableFuture.completedFuture(
+          HttpError.fromErrorCode(ErrorCode.OVERLOADED, MAX_CONNECTIONS + " requests are pending")
+              .toResponse());
+    }
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(router::routeRequest)
+        .exceptionally(failure -> HttpError.fromFailure(failure).toResponse())
+        .whenComplete((response, failure) -> requestPermits.release());
+  }
+
+  /** Serves the requests of one connection, one at a time. */
+  private final class ExchangeHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private Future<?> timeout = CompletableFuture.completedFuture(null);
+    private boolean requestPending;
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      restartTimeout(context);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      timeout.cancel(false);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOG.debug("Closing an HTTP connection", cause);
+      context.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+      if (requestPending) {
+        // Pipelined requests would need an unbounded queue.
+        context.close();
+        return;
+      }
+      requestPending = true;
+      if (message.decoderResult().isFailure()) {
+        FullHttpResponse response =
+            HttpError.fromErrorCode(
+                    ErrorCode.INVALID_REQUEST,
+                    "The request line or a header is malformed or too long")
+                .toResponse()
+                .toNettyResponse();
+        HttpUtil.setKeepAlive(response, false);
+        context.writeAndFlush(response);
+        return;
+      }
+      restartTimeout(context);
+      SslHandler tls = context.pipeline().get(SslHandler.class);
+      Request request =
+          new Request(
+              message.method().name(),
+              message.uri(),
+              message.headers(),
+              message.content().toString(StandardCharsets.UTF_8),
+              tls == null ? null : tls.engine().getSession());
+      handleRequest(request)
+          .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
+    }
+
+    private void sendResponse(ChannelHandlerContext context, Response response) {
+      context
+          .writeAndFlush(response.toNettyResponse())
+          .addListener(written -> requestPending = false);
+    }
+
+    private void restartTimeout(ChannelHandlerContext context) {
+      timeout.cancel(false);
+      timeout =
+          context
+              .executor()
+              .schedule(() -> context.close(), EXCHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

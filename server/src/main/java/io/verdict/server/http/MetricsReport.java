@@ -1,0 +1,298 @@
+package io.verdict.server.http;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.raft.RaftHost;
+import io.verdict.server.raft.RaftHost.LeaderCounts;
+import io.verdict.server.runtime.LatencyHistogram;
+import io.verdict.server.runtime.LoopMetrics;
+import io.verdict.server.wal.NodeStorage;
+import io.verdict.server.wal.StorageMetrics;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One scrape. Label values are enum constants only, so the number of series is fixed. */
+final class MetricsReport {
+  private static final String PREFIX = "verdict_";
+
+  private final List<MetricSnapshot> metrics = new ArrayList<>();
+
+  /** What must be read on an event loop. It is computed per scrape, and costs nothing otherwise. */
+  private record LoopSample(
+      LeaderCounts leaders,
+      long electionCount,
+      long replicaLag,
+      long stableOffsetLag,
+      long oldestOpenMillis) {}
+
+  private record ClusterSample(
+      long groupsWithoutQuorum, long offlinePartitionCount, long deadBrokerCount) {}
+
+  private MetricsReport() {}
+
+  static CompletableFuture<Response> collectMetrics(ObservedNode node) {
+    return node.queryAllLoops(MetricsReport::sampleLoop)
+        .thenCombine(
+            node.queryFirstLoop(MetricsReport::sampleCluster),
+            (loops, cluster) -> {
+              MetricsReport report = new MetricsReport();
+              report.addRequestMetrics(
+                  node.getLoops().stream().map(loop -> loop.context().metrics()).toList());
+              report.addReplicationMetrics(loops, cluster);
+              report.addStorageMetrics(node.getStorage());
+              report.addProcessMetrics();
+              return report.toResponse();
+            });
+  }
+
+  private static LoopSample sampleLoop(ObservedNode.Loop loop) {
+    long stableOffsetLag = 0;
+    long oldestOpenMillis = 0;
+    Broker broker = loop.broker();
+    for (Partition partition : broker == null ? List.<Partition>of() : broker.getPartitions()) {
+      if (partition.isLeader()) {
+        stableOffsetLag =
+            Math.max(
+                stableOffsetLag, partition.getLogEndOffset() - partition.getLastStableOffset());
+        for (OpenTransaction oldest : partition.listOpenTransactions(1)) {
+          oldestOpenMillis = Math.max(oldestOpenMillis, oldest.ageMillis());
+        }
+      }
+    }
+    RaftHost raft = loop.raft();
+    return new LoopSample(
+        raft.countLeaders(),
+        raft.getElectionCount(),
+        raft.getMaxReplicaLag(),
+        stableOffsetLag,
+        oldestOpenMillis);
+  }
+
+  private static ClusterSample sampleCluster(ObservedNode.Loop loop) {
+    ClusterView cluster = loop.context().cluster();
+    IntStream shardGroupIds =
+        IntStream.range(0, Objects.requireNonNull(cluster.getDescription()).shardCount())
+            .map(GroupIds::getShardGroupId);
+    ClusterMetadata metadata = cluster.getMetadata();
+    return new ClusterSample(
+        IntStream.concat(IntStream.of(GroupIds.METADATA), shardGroupIds)
+            .filter(groupId -> !cluster.hasQuorum(groupId))
+            .count(),
+        metadata.getPartitions().stream()
+            .filter(
+                partition ->
+                    partition.leaderId() == NodeIdentity.NO_NODE
+                        || !cluster.hasQuorum(partition.groupId()))
+            .count(),
+        metadata.getBrokers().stream().filter(broker -> !broker.alive()).count());
+  }
+
+  private void addRequestMetrics(List<LoopMetrics> loops) {
+    List<LatencyHistogram> commits = loops.stream().map(LoopMetrics::commitLatency).toList();
+    addHistogram(
+        "commit_latency_seconds", "Time for a shard leader to make a commit durable.", commits);
+    addCounter(
+        "commits",
+        "Transactions committed by this node's shard leaders.",
+        sumValues(commits, LatencyHistogram::getCount));
+    addCounters(
+        "aborts",
+        "Transactions aborted by this node's shard leaders.",
+        "reason",
+        List.of(AbortReason.values()),
+        reason -> sumValues(loops, loop -> loop.aborts().getCount(reason)));
+    List<ErrorCode> errors =
+        Stream.of(ErrorCode.values()).filter(error -> error != ErrorCode.NONE).toList();
+    addCounters(
+        "decision_refusals",
+        "Commit, abort and status requests that a shard leader refused.",
+        "error",
+        errors,
+        error -> sumValues(loops, loop -> loop.decisionRefusals().getCount(error)));
+    addCounter(
+        "writes",
+        "Record batches acknowledged.",
+        sumValues(loops, loop -> loop.writeResults().getCount(ErrorCode.NONE)));
+    addCounters(
+        "write_refusals",
+        "Record batches answered with an error.",
+        "error",
+        errors,
+        error -> sumValues(loops, loop -> loop.writeResults().getCount(error)));
+  }
+
+  private void addReplicationMetrics(List<LoopSample> loops, ClusterSample cluster) {
+    addGauge(
+        "oldest_open_transaction_seconds",
+        "Age of the oldest open transaction in the partitions led here.",
+        findMaximum(loops, LoopSample::oldestOpenMillis) / 1e3);
+    addGauge(
+        "last_stable_offset_lag_records",
+        "Most records held back in one partition led here.",
+        findMaximum(loops, LoopSample::stableOffsetLag));
+    addGauge(
+        "replica_lag_entries",
+        "Most committed entries that a reachable follower lacks.",
+        findMaximum(loops, LoopSample::replicaLag));
+    addCounter(
+        "elections",
+        "Elections of shard and metadata leaders that this node won.",
+        sumValues(loops, LoopSample::electionCount));
+    addGauge(
+        "led_groups",
+        "Partitions and logs led here with a quorum.",
+        sumValues(loops, loop -> loop.leaders().servingCount()));
+    addGauge(
+        "under_replicated_groups",
+        "Groups led here with a missing or lagging replica.",
+        sumValues(loops, loop -> loop.leaders().underReplicatedCount()));
+    addGauge(
+        "controller_groups_without_quorum",
+        "Shards and metadata log for which this node sees no quorum.",
+        cluster.groupsWithoutQuorum());
+    addGauge(
+        "offline_partitions",
+        "Partitions of the cluster without a leader or a live majority.",
+        cluster.offlinePartitionCount());
+    addGauge(
+        "dead_brokers",
+        "Registered brokers of the cluster that are down.",
+        cluster.deadBrokerCount());
+  }
+
+  private void addStorageMetrics(NodeStorage storage) {
+    StorageMetrics counters = storage.getMetrics();
+    addHistogram(
+        "fsync_seconds",
+        "Time to write and sync one WAL frame.",
+        List.of(storage.getSyncLatency()));
+    addCounter("wal_bytes", "Bytes written to the WAL.", counters.walBytes());
+    addGauge(
+        "uncheckpointed_bytes",
+        "WAL bytes that a restart would replay.",
+        counters.uncheckpointedBytes());
+    addCounter(
+        "segment_reads", "Reads that were not served from memory.", counters.segmentReadCount());
+    addCounter("corrupt_reads", "Segment reads that failed.", counters.corruptReadCount());
+    addGauge(
+        "disk_full",
+        "1 while the node refuses writes for lack of disk space.",
+        counters.diskFull() ? 1 : 0);
+  }
+
+  private void addProcessMetrics() {
+    Runtime runtime = Runtime.getRuntime();
+    addCounter(
+        "cpu_seconds",
+        "CPU time of the process.",
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9);
+    addCounter(
+        "gc_seconds",
+        "Time spent in garbage collection.",
+        sumValues(
+                ManagementFactory.getGarbageCollectorMXBeans(),
+                GarbageCollectorMXBean::getCollectionTime)
+            / 1e3);
+    addGauge(
+        "heap_used_bytes",
+        "Heap in use, including garbage.",
+        runtime.totalMemory() - runtime.freeMemory());
+    addGauge("heap_max_bytes", "The heap limit.", runtime.maxMemory());
+  }
+
+  private void addGauge(String name, String help, Number value) {
+    metrics.add(
+        GaugeSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(GaugeDataPointSnapshot.builder().value(value.doubleValue()).build())
+            .build());
+  }
+
+  private void addCounter(String name, String help, Number value) {
+    metrics.add(
+        CounterSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(CounterDataPointSnapshot.builder().value(value.doubleValue()).build())
+            .build());
+  }
+
+  private <E extends Enum<E>> void addCounters(
+      String name, String help, String label, List<E> constants, ToDoubleFunction<E> getValue) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+    for (E constant : constants) {
+      counter.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .labels(Labels.of(label, constant.name()))
+              .value(getValue.applyAsDouble(constant))
+              .build());
+    }
+    metrics.add(counter.build());
+  }
+
+  private void addHistogram(String name, String help, List<LatencyHistogram> histograms) {
+    long[] counts = LatencyHistogram.sumBucketCounts(histograms);
+    double[] bounds = Arrays.copyOf(LatencyHistogram.getBoundSeconds(), counts.length);
+    bounds[bounds.length - 1] = Double.POSITIVE_INFINITY;
+    metrics.add(
+        HistogramSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
+                    .sum(sumValues(histograms, LatencyHistogram::getTotalNanos) / 1e9)
+                    .build())
+            .build());
+  }
+
+  private Response toResponse() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return new Response(200, "text/plain; version=0.0.4", text.toString(StandardCharsets.UTF_8));
+  }
+
+  private static <T> double sumValues(List<T> items, ToDoubleFunction<T> getValue) {
+    return items.stream().mapToDouble(getValue).sum();
+  }
+
+  private static <T> double findMaximum(List<T> items, ToDoubleFunction<T> getValue) {
+    return items.stream().mapToDouble(getValue).max().orElse(0);
+  }
+}

@@ -1,0 +1,70 @@
+package io.verdict.server.http;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.raft.RaftHost;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.wal.NodeStorage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a node's state from other threads, by tasks on its event loops. */
+public final class ObservedNode {
+  private static final long LOOP_TIMEOUT_SECONDS = 5;
+
+  private final CompletableFuture<List<Loop>> servingLoops;
+  private final Supplier<NodeStorage> storage;
+
+  /** Its queue is bounded by the limit on pending requests. */
+  private final Executor completionExecutor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-query", true));
+
+  /** The components of one event loop; {@code broker} is null without that role. */
+  public record Loop(LoopContext context, RaftHost raft, @Nullable Broker broker) {}
+
+  public ObservedNode(CompletableFuture<List<Loop>> servingLoops, Supplier<NodeStorage> storage) {
+    this.servingLoops = servingLoops;
+    this.storage = storage;
+  }
+
+  boolean isServing() {
+    return servingLoops.isDone();
+  }
+
+  List<Loop> getLoops() {
+    if (!isServing()) {
+      throw HttpError.createUnavailable("The node is waiting for its startup check");
+    }
+    return servingLoops.join();
+  }
+
+  NodeStorage getStorage() {
+    return storage.get();
+  }
+
+  <T> CompletableFuture<T> queryFirstLoop(Function<Loop, T> query) {
+    return queryLoop(getLoops().get(0), query);
+  }
+
+  <T> CompletableFuture<List<T>> queryAllLoops(Function<Loop, T> query) {
+    return collectResults(getLoops().stream().map(loop -> queryLoop(loop, query)).toList());
+  }
+
+  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Completes on another thread, so that dependent stages do not delay the event loop. */
+  private <T> CompletableFuture<T> queryLoop(Loop loop, Function<Loop, T> query) {
+    return CompletableFuture.supplyAsync(() -> query.apply(loop), loop.context().loop())
+        .orTimeout(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .whenCompleteAsync((result, failure) -> {}, completionExecutor);
+  }
+}

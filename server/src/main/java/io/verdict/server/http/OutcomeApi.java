@@ -1,0 +1,166 @@
+package io.verdict.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.verdict.client.Aborted;
+import io.verdict.client.Committed;
+import io.verdict.client.FinalOutcome;
+import io.verdict.client.KeyStatus;
+import io.verdict.client.TransactionStatus;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionHandle;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Status, lookup and resolve. The admin client has the node's permissions, so each call is first
+ * authorized for the requester by the rules of the native protocol.
+ */
+final class OutcomeApi {
+  private static final Logger LOG = LoggerFactory.getLogger(OutcomeApi.class);
+
+  private final ObservedNode node;
+  private final AccessControl access;
+  private final Supplier<VerdictAdmin> admin;
+
+  /** The fields of {@code verdict txn --json}; null ones are omitted. */
+  record Report(
+      String outcome,
+      @Nullable String key,
+      @Nullable String handle,
+      @Nullable AbortReason reason,
+      @Nullable String keyWinner,
+      @Nullable Integer shard,
+      @Nullable Long logIndex,
+      @Nullable Long retentionMs) {}
+
+  OutcomeApi(ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin) {
+    this.node = node;
+    this.access = access;
+    this.admin = admin;
+  }
+
+  CompletableFuture<Report> getStatus(String principal, String handleText) {
+    Handle handle = Handle.parse(handleText);
+    return authorizeHandle(principal, Operation.DESCRIBE, handle)
+        .thenCompose(
+            unused -> {
+              if (handle instanceof KeyHandle key) {
+                return admin.get().lookupKeyAsync(key.key()).thenApply(OutcomeApi::describeKey);
+              }
+              return admin
+                  .get()
+                  .getStatusAsync((TransactionHandle) handle)
+                  .thenApply(OutcomeApi::describeStatus);
+            });
+  }
+
+  CompletableFuture<Report> lookupKey(String principal, String key) {
+    return authorizeKey(principal, Operation.DESCRIBE, key)
+        .thenCompose(unused -> admin.get().lookupKeyAsync(key))
+        .thenApply(OutcomeApi::describeKey);
+  }
+
+  CompletableFuture<Report> resolveOutcome(String principal, Request request) {
+    // A browser sends this type to another site only after a preflight, which is never granted.
+    if (!request.headers().get("Content-Type", "").matches("(?i)application/json\\s*(;.*)?")) {
+      throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json");
+    }
+    JsonNode body = request.parseJsonBody();
+    CompletableFuture<Report> report;
+    if (body.size() == 1 && body.path("handle").isTextual()) {
+      Handle handle = Handle.parse(body.path("handle").textValue());
+      report =
+          authorizeHandle(principal, Operation.RESOLVE, handle)
+              .thenCompose(unused -> admin.get().resolveOutcomeAsync(handle))
+              .thenApply(OutcomeApi::describeOutcome);
+    } else if (body.size() == 1 && body.path("key").isTextual()) {
+      String key = body.path("key").textValue();
+      report =
+          authorizeKey(principal, Operation.RESOLVE, key)
+              .thenCompose(unused -> admin.get().resolveKeyAsync(key))
+              .thenApply(OutcomeApi::describeKey);
+    } else {
+      throw new IllegalArgumentException(
+          "The body must be an object with one string, 'handle' or 'key'");
+    }
+    return report.thenApply(
+        resolved -> {
+          // The shard sees only this node's principal. JSON escapes the requester's text.
+          LOG.info("Resolved {} as {} for {}", body, resolved.outcome(), principal);
+          return resolved;
+        });
+  }
+
+  private CompletableFuture<Void> authorizeHandle(
+      String principal, Operation operation, Handle handle) {
+    handle.checkCluster(node.getLoops().get(0).context().identity().clusterId());
+    return handle instanceof KeyHandle key
+        ? authorizeKey(principal, operation, key.key())
+        : access.authorizeOnOwner(
+            principal, operation, () -> admin.get().getOwnerAsync((TransactionHandle) handle));
+  }
+
+  private CompletableFuture<Void> authorizeKey(String principal, Operation operation, String key) {
+    Limits.checkKey("key", key);
+    return access.authorizeRequest(principal, operation, ResourceType.IDEMPOTENCY_KEY, key);
+  }
+
+  private static Report describeStatus(TransactionStatus status) {
+    return new Report(
+        status.state().name(),
+        null,
+        status.handle().toString(),
+        status.abortReason(),
+        formatHandle(status.keyWinner()),
+        status.shard(),
+        status.logIndex() > 0 ? status.logIndex() : null,
+        null);
+  }
+
+  private static Report describeKey(KeyStatus status) {
+    return new Report(
+        status.state().name(),
+        status.key(),
+        formatHandle(status.winner()),
+        null,
+        null,
+        status.shard(),
+        status.logIndex() > 0 ? status.logIndex() : null,
+        status.winner() == null ? status.retention().toMillis() : null);
+  }
+
+  private static Report describeOutcome(FinalOutcome outcome) {
+    return outcome instanceof Aborted aborted
+        ? new Report(
+            "ABORTED",
+            null,
+            formatHandle(aborted.handle()),
+            aborted.reason(),
+            formatHandle(aborted.keyWinner()),
+            null,
+            null,
+            null)
+        : new Report(
+            "COMMITTED",
+            null,
+            formatHandle(((Committed) outcome).handle()),
+            null,
+            null,
+            null,
+            null,
+            null);
+  }
+
+  private static @Nullable String formatHandle(@Nullable Handle handle) {
+    return handle == null ? null : handle.toString();
+  }
+}

@@ -1,0 +1,51 @@
+package io.verdict.server.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A complete request, copied out of the channel's buffers.
+ *
+ * @param tlsSession null without TLS
+ */
+record Request(
+    String method, String uri, HttpHeaders headers, String body, @Nullable SSLSession tlsSession) {
+  private static final int MAX_PARAMETER_COUNT = 16;
+
+  String getPath() {
+    return new QueryStringDecoder(uri).rawPath();
+  }
+
+  /** Returns the only value of a required query parameter. */
+  String getParameter(String name) {
+    // Raw bytes would be read as Latin-1, and so name another key.
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(uri)) {
+      throw new IllegalArgumentException("The query must be percent-encoded UTF-8");
+    }
+    Map<String, List<String>> parameters =
+        new QueryStringDecoder(uri, StandardCharsets.UTF_8, true, MAX_PARAMETER_COUNT, true)
+            .parameters();
+    List<String> values = parameters.getOrDefault(name, List.of());
+    if (values.size() != 1 || parameters.size() != 1) {
+      throw new IllegalArgumentException(
+          "The query must have exactly one parameter, '" + name + "'");
+    }
+    return values.get(0);
+  }
+
+  JsonNode parseJsonBody() {
+    try {
+      return Response.JSON.readTree(body);
+    } catch (JsonProcessingException exception) {
+      throw new IllegalArgumentException(
+          "The body is not valid JSON: " + exception.getOriginalMessage(), exception);
+    }
+  }
+}

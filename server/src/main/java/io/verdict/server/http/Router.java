@@ -1,0 +1,107 @@
+package io.verdict.server.http;
+
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Maps each path to its handler and the permission that it needs. */
+final class Router {
+  private final ObservedNode node;
+  private final AccessControl access;
+  private final OutcomeApi outcomes;
+  private final ClusterOverview overview;
+  private final Map<String, Response> resources =
+      Map.of(
+          "/", Response.readResource("status.html", "text/html"),
+          "/status.css", Response.readResource("status.css", "text/css"),
+          "/status.js", Response.readResource("status.js", "text/javascript"),
+          "/openapi.yaml", Response.readResource("openapi.yaml", "application/yaml"));
+
+  Router(ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin) {
+    this.node = node;
+    this.access = access;
+    outcomes = new OutcomeApi(node, access, admin);
+    overview = new ClusterOverview(node, admin);
+  }
+
+  CompletableFuture<Response> routeRequest(Request request) {
+    String path = request.getPath();
+    String expectedMethod = path.equals("/v1/resolve") ? "POST" : "GET";
+    if (!request.method().equals(expectedMethod)) {
+      throw new HttpError(
+          405, "METHOD_NOT_ALLOWED", "This path accepts " + expectedMethod + " only");
+    }
+    // Probes carry no credentials, and learn nothing but the status.
+    if (path.equals("/health")) {
+      return checkHealth();
+    } else if (path.equals("/ready")) {
+      return checkReadiness();
+    }
+    access.checkOrigin(request);
+    return access
+        .authenticateRequest(request)
+        .thenCompose(principal -> routeAuthenticated(request, principal));
+  }
+
+  private CompletableFuture<Response> routeAuthenticated(Request request, String principal) {
+    Response resource = resources.get(request.getPath());
+    if (resource != null) {
+      return CompletableFuture.completedFuture(resource);
+    }
+    return switch (request.getPath()) {
+      case "/v1/status" -> toJson(outcomes.getStatus(principal, request.getParameter("handle")));
+      case "/v1/lookup" -> toJson(outcomes.lookupKey(principal, request.getParameter("key")));
+      case "/v1/resolve" -> toJson(outcomes.resolveOutcome(principal, request));
+      case "/v1/cluster" ->
+          toJson(authorizeDescribe(principal).thenCompose(unused -> overview.getReport()));
+      case "/metrics" ->
+          authorizeDescribe(principal).thenCompose(unused -> MetricsReport.collectMetrics(node));
+      default -> throw new HttpError(404, "UNKNOWN_PATH", "No such path; see /openapi.yaml");
+    };
+  }
+
+  private CompletableFuture<Void> authorizeDescribe(String principal) {
+    return access.authorizeRequest(
+        principal, Operation.DESCRIBE, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME);
+  }
+
+  /** A node that waits for others at startup is healthy, because a restart would not help. */
+  private CompletableFuture<Response> checkHealth() {
+    Response healthy = Response.createJson(200, Map.of("status", "UP"));
+    return node.isServing()
+        ? node.queryAllLoops(loop -> true).thenApply(unused -> healthy)
+        : CompletableFuture.completedFuture(healthy);
+  }
+
+  private CompletableFuture<Response> checkReadiness() {
+    return node.queryAllLoops(Router::checkLoopReadiness)
+        .thenApply(unused -> Response.createJson(200, Map.of("status", "READY")));
+  }
+
+  private static boolean checkLoopReadiness(ObservedNode.Loop loop) {
+    ClusterView cluster = loop.context().cluster();
+    NodeIdentity identity = loop.context().identity();
+    BrokerMetadata broker = cluster.getMetadata().getBroker(identity.nodeId());
+    if (loop.broker() == null) {
+      if (!cluster.hasQuorum(GroupIds.METADATA)) {
+        throw HttpError.createUnavailable("The metadata log has no quorum");
+      }
+    } else if (broker == null
+        || !broker.alive()
+        || broker.incarnationId() != identity.incarnationId()) {
+      throw HttpError.createUnavailable("The broker is not registered as alive");
+    }
+    return true;
+  }
+
+  private static CompletableFuture<Response> toJson(CompletableFuture<?> future) {
+    return future.thenApply(value -> Response.createJson(200, value));
+  }
+}

@@ -1,0 +1,66 @@
+package io.verdict.server.node;
+
+import com.google.common.base.Splitter;
+import io.verdict.protocol.net.Address;
+import io.verdict.server.http.HttpServer;
+import io.verdict.server.http.ObservedNode;
+import io.verdict.server.security.NodeAuthenticator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Wires the HTTP service. A node without {@code http.listener} loads none of its classes. */
+public final class HttpSettings {
+  /** The time in which a handle resolves once a controller majority is reachable. */
+  private static final String API_TIMEOUT_MILLIS = "10000";
+
+  private HttpSettings() {}
+
+  /** Returns null if the service is disabled. */
+  public static @Nullable Address parseListener(Settings settings) {
+    return settings.getText(Setting.HTTP_LISTENER).isEmpty()
+        ? null
+        : settings.parseValue(Setting.HTTP_LISTENER, Address::parse);
+  }
+
+  static void startService(
+      Address listener,
+      SecuritySettings security,
+      NodeConfig config,
+      Node node,
+      @Nullable NodeAuthenticator authenticator)
+      throws IOException {
+    List<String> hostNames =
+        new ArrayList<>(List.of("localhost", listener.host(), config.advertisedListener().host()));
+    Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .split(security.settings().getText(Setting.HTTP_ALLOWED_HOSTS))
+        .forEach(hostNames::add);
+
+    Map<String, String> clientProperties = security.createClientProperties();
+    clientProperties.put(
+        "bootstrap.servers",
+        config.controllers().stream()
+            .map(controller -> controller.address().toString())
+            .collect(Collectors.joining(",")));
+    clientProperties.put("default.api.timeout.ms", API_TIMEOUT_MILLIS);
+
+    ObservedNode observed =
+        new ObservedNode(
+            node.getServingLoops()
+                .thenApply(
+                    loops ->
+                        loops.stream()
+                            .map(
+                                loop ->
+                                    new ObservedNode.Loop(
+                                        loop.context(), loop.raft(), loop.broker()))
+                            .toList()),
+            node::getStorage);
+    HttpServer.startServer(listener, observed, authenticator, hostNames, clientProperties);
+  }
+}

@@ -1,0 +1,79 @@
+openapi: 3.1.0
+info:
+  title: Verdict outcomes
+  version: "1"
+  description: >
+    Only a response with status 200 says anything about an outcome. Every request may be repeated.
+    A node with security.protocol=PLAINTEXT needs no credentials.
+security: [{password: []}, {certificate: []}, {}]
+paths:
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Reads a handle's state without deciding it. A key handle gives its key's state.
+      parameters:
+        - {name: handle, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/lookup:
+    get:
+      operationId: lookupKey
+      summary: Reads an idempotency key's state without deciding it.
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/resolve:
+    post:
+      operationId: resolveOutcome
+      summary: Returns the final outcome. It aborts an open transaction and closes an unused key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                handle: {type: string, description: Gives COMMITTED or ABORTED.}
+                key: {type: string, description: Gives COMMITTED or CLOSED.}
+              additionalProperties: false
+              minProperties: 1
+              maxProperties: 1
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    password: {type: http, scheme: basic, description: A SCRAM user's name and password.}
+    certificate: {type: mutualTLS}
+  responses:
+    Outcome:
+      description: The state. OPEN and NOT_FOUND may still change; the others are final.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [outcome]
+            properties:
+              outcome: {type: string, enum: [COMMITTED, ABORTED, OPEN, CLOSED, NOT_FOUND]}
+              key: {type: string}
+              handle: {type: string, description: "For a committed key, the transaction that committed it."}
+              reason: {type: string, description: "Why it was aborted, such as TIMED_OUT or DUPLICATE_KEY."}
+              key_winner: {type: string, description: "With DUPLICATE_KEY, the transaction that committed the key."}
+              shard: {type: integer}
+              log_index: {type: integer, format: int64, description: The decision's position in its shard's log.}
+              retention_ms: {type: integer, format: int64, description: An older commit of the key may have been forgotten.}
+    Error:
+      description: >
+        400, an invalid request or a handle that this cluster did not issue; 401, not authenticated;
+        403, not allowed; 410, an expired key handle; 415, a body that is not JSON; 503, retry later.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: {type: string, examples: [INVALID_REQUEST, NOT_AUTHORIZED, EXPIRED, TIMED_OUT]}
+              message: {type: string}
