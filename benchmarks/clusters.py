@@ -82,11 +82,11 @@ def start_kafka(directory, arguments, syncs_every_write, cleanup):
         if formatter.wait() != 0:
             exit_with_log("Formatting Kafka's storage failed", config_path)
 
-    # Kafka's own collector settings, and the heap that `verdict cluster start` gives a node.
+    # Kafka's own collector settings, and a pre-touched heap of at least the size of a Verdict node's.
     memory_mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
-    heap_mib = max(256, min(2048, memory_mib // 3 // node_count))
-    options = [f"-Xms{heap_mib}m", f"-Xmx{heap_mib}m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC",
-               "-XX:MaxGCPauseMillis=20", "-XX:InitiatingHeapOccupancyPercent=35",
+    heap_mib = max(256, min(4096, memory_mib // 3 // node_count))
+    options = [f"-Xms{heap_mib}m", f"-Xmx{heap_mib}m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages",
+               "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:InitiatingHeapOccupancyPercent=35",
                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
                "-Dorg.slf4j.simpleLogger.log.kafka.server.KafkaRaftServer=info"]
     servers = [start_java(path, [*options, "kafka.Kafka", path], cleanup) for path in config_paths]
