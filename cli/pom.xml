@@ -12,6 +12,10 @@
   <artifactId>verdict-cli</artifactId>
   <description>The verdict command.</description>
 
+  <properties>
+    <it.fork.count>0.125C</it.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
@@ -78,6 +82,13 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Each test class runs whole clusters, so it gets 8 cores if there are that many. -->
+          <forkCount>${it.fork.count}</forkCount>
+          <environmentVariables>
+            <VERDICT_SERVER_JAVA_OPTS>-Xms64m -XX:-AlwaysPreTouch</VERDICT_SERVER_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
         <executions>
           <execution>
             <goals>

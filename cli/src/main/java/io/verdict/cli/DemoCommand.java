@@ -34,7 +34,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Path directory = Files.createTempDirectory("verdict-demo-");
     int basePort =
-        FreePorts.findRange(LocalCluster.Layout.getPortCount(CONTROLLER_COUNT, BROKER_COUNT));
+        FreePorts.reserveRange(LocalCluster.Layout.getPortCount(CONTROLLER_COUNT, BROKER_COUNT));
     LocalCluster cluster =
         LocalCluster.createNodes(
             directory, new LocalCluster.Layout(CONTROLLER_COUNT, BROKER_COUNT, basePort, Map.of()));

@@ -8,6 +8,7 @@ import io.verdict.server.node.HttpSettings;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.SecuritySettings;
 import io.verdict.server.node.Settings;
+import io.verdict.server.runtime.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +77,7 @@ record LocalNode(Path directory, NodeConfig config) {
     }
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
-          .filter(
-              process -> process.info().commandLine().orElse("").contains(getOptionsArgument()));
+          .filter(this::isNodeProcess);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -87,7 +88,9 @@ record LocalNode(Path directory, NodeConfig config) {
     if (findProcess().isPresent()) {
       return;
     }
-    List<String> command = new ArrayList<>();
+    waitForExit();
+    // The node must outlive the terminal that started it.
+    List<String> command = new ArrayList<>(List.of("nohup"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getOptionsArgument());
     command.add("-D" + ProcessFaults.PID_FILE_PROPERTY + "=" + directory.resolve("pid"));
@@ -104,6 +107,12 @@ record LocalNode(Path directory, NodeConfig config) {
             .start();
     process.getOutputStream().close();
     Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    // The command line, which identifies the process, is empty during each exec.
+    waitUntil(
+        () ->
+            !process.isAlive()
+                || (process.info().command().orElse("").endsWith("java")
+                    && isNodeProcess(process.toHandle())));
   }
 
   void waitUntilListening() throws IOException {
@@ -136,19 +145,48 @@ record LocalNode(Path directory, NodeConfig config) {
     waitForExit();
   }
 
-  /** Waits for the process to exit, and kills it after the shutdown timeout. */
+  /**
+   * Waits until the process has released its data directory, and kills it after the shutdown
+   * timeout.
+   */
   void waitForExit() {
-    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
     findProcess()
         .ifPresent(
             process -> {
-              while (process.isAlive()) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                  process.destroyForcibly();
-                }
-                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+              if (!waitUntil(() -> !isNodeProcess(process))) {
+                process.destroyForcibly();
               }
             });
+    // An exiting process loses its command line before its last thread closes its files.
+    waitUntil(() -> !isDataDirectoryLocked());
+  }
+
+  private boolean isNodeProcess(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(getOptionsArgument());
+  }
+
+  private boolean isDataDirectoryLocked() {
+    if (!Files.isDirectory(getDataDirectory())) {
+      return false;
+    }
+    try {
+      FileDisk.open(getDataDirectory()).close();
+      return false;
+    } catch (IOException inUse) {
+      return true;
+    }
+  }
+
+  /** Returns false if {@code condition} was not met within the shutdown timeout. */
+  private static boolean waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    return true;
   }
 
   private String getOptionsArgument() {

@@ -42,21 +42,32 @@ final class RecoverCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (VerdictAdmin admin = client.openAdmin()) {
       NodeStatuses nodes = NodeStatuses.queryNodes(admin, admin.describeCluster());
-      Map<Integer, Long> directoryIds = new TreeMap<>();
-      nodes.statuses().forEach(node -> directoryIds.put(node.nodeId(), node.directoryId()));
-      List<Survivor> survivors = findSurvivors(admin, directoryIds, false);
+      List<Survivor> survivors = findSurvivors(admin, getDirectoryIds(nodes), false);
+      if (acceptDataLoss) {
+        recoverGroups(admin, getDirectoryIds(nodes));
+        if (survivors.stream().anyMatch(survivor -> survivor.groupId() == GroupIds.METADATA)) {
+          // Without a metadata leader, some brokers may have been unknown. This call waits for it.
+          admin.listTopics();
+          nodes = NodeStatuses.queryNodes(admin, admin.describeCluster());
+          survivors.addAll(findSurvivors(admin, getDirectoryIds(nodes), false));
+          recoverGroups(admin, getDirectoryIds(nodes));
+        }
+      }
       Report report =
           new Report(
               acceptDataLoss && !survivors.isEmpty(),
               survivors,
               nodes.unreachableNodeIds(),
               describeConsequences(survivors));
-      if (report.recovered()) {
-        recoverGroups(admin, directoryIds);
-      }
       output.printReport(report, () -> formatReport(report));
       return survivors.isEmpty() || report.recovered() ? ExitCode.SUCCESS : ExitCode.ERROR;
     }
+  }
+
+  private static Map<Integer, Long> getDirectoryIds(NodeStatuses nodes) {
+    Map<Integer, Long> directoryIds = new TreeMap<>();
+    nodes.statuses().forEach(node -> directoryIds.put(node.nodeId(), node.directoryId()));
+    return directoryIds;
   }
 
   private static List<Survivor> findSurvivors(

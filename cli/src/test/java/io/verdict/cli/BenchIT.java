@@ -18,7 +18,7 @@ class BenchIT {
 
   @Test
   void mergesTwoAgentsIntoOneCheckedHistory() throws Exception {
-    String leaderAddress = "127.0.0.1:" + FreePorts.findRange(1);
+    String leaderAddress = "127.0.0.1:" + FreePorts.reserveRange(1);
     CommandResult bench;
     try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
       var agent = CompletableFuture.supplyAsync(() -> runAgent(cluster, 1, leaderAddress));

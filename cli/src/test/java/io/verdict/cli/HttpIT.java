@@ -56,7 +56,7 @@ class HttpIT {
     Files.writeString(
         brokerNode.directory().resolve(LocalNode.CONFIG_FILE),
         "http.listener=127.0.0.1:"
-            + FreePorts.findRange(1)
+            + FreePorts.reserveRange(1)
             + "\nhttp.allowed.hosts=support.example\n"
             + Files.readString(brokerNode.directory().resolve(LocalNode.CONFIG_FILE))
                 .replace("http.listener=\n", ""));

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperationsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -74,21 +76,27 @@ class OperationsIT {
           (runClock, history) -> {
             for (LocalNode node : cluster.processes().getNodes(Role.CONTROLLER)) {
               replaceDisks(cluster, List.of(node.config().nodeId()));
-              assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
+              waitUntilHealthy(cluster);
             }
           });
     }
   }
 
-  @Test
-  void recoversLostMajoritiesOnlyOnExplicitRequest() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversLostMajoritiesOnlyOnExplicitRequest(boolean restartsSurvivor) throws Exception {
     try (TestCluster cluster = TestCluster.startCluster(3, 3)) {
       cluster.runClientCommand("topic", "create", "orders", "--partitions", "3");
       assertThat(commitKey(cluster, "before").exitCode()).isZero();
-      assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
+      waitUntilHealthy(cluster);
       assertThat(cluster.runClientCommand("recover").output()).contains("No group has lost");
 
       replaceDisks(cluster, List.of(1, 2, 4, 5));
+      if (restartsSurvivor) {
+        // A restarted survivor may know no broker until the metadata log has a leader again.
+        cluster.processes().getNode(3).killProcess();
+        cluster.processes().getNode(3).startProcess();
+      }
       await()
           .atMost(TIMEOUT)
           .until(
@@ -103,7 +111,7 @@ class OperationsIT {
 
       CommandResult recovery = cluster.runClientCommand("recover", "--accept-data-loss");
       assertThat(recovery.output()).as(recovery.error()).contains("Recovered.");
-      assertThat(cluster.runClientCommand("health", "--wait", "120").exitCode()).isZero();
+      waitUntilHealthy(cluster);
       assertThat(commitKey(cluster, "before").output()).contains("duplicate: true");
       assertThat(commitKey(cluster, "after").output()).contains("duplicate: false");
       assertThat(
@@ -113,6 +121,11 @@ class OperationsIT {
           .containsOnlyOnce("before")
           .containsOnlyOnce("after");
     }
+  }
+
+  private static void waitUntilHealthy(TestCluster cluster) throws IOException {
+    CommandResult health = cluster.runClientCommand("health", "--wait", "120");
+    assertThat(health.exitCode()).as("%s%s", health, readLogs(cluster)).isZero();
   }
 
   private static CommandResult commitKey(TestCluster cluster, String key) {

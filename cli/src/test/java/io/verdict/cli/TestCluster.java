@@ -25,7 +25,7 @@ record TestCluster(Path directory, LocalCluster processes) implements AutoClosea
       int controllerCount, int brokerCount, Map<String, String> settings) throws IOException {
     Path directory = Files.createTempDirectory("verdict-test-");
     int basePort =
-        FreePorts.findRange(LocalCluster.Layout.getPortCount(controllerCount, brokerCount));
+        FreePorts.reserveRange(LocalCluster.Layout.getPortCount(controllerCount, brokerCount));
     LocalCluster processes =
         LocalCluster.createNodes(
             directory, new LocalCluster.Layout(controllerCount, brokerCount, basePort, settings));

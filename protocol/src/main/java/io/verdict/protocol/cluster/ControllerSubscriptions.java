@@ -20,6 +20,7 @@ final class ControllerSubscriptions {
   private static final class Subscription {
     final int nodeId;
     @Nullable Connection connection;
+    boolean hasAnnounced;
     long announcedVersion;
     long lastResponseNanos;
 
@@ -69,13 +70,19 @@ final class ControllerSubscriptions {
   void onAnnouncement(int nodeId, long metadataVersion) {
     for (Subscription subscription : subscriptions) {
       if (subscription.nodeId == nodeId) {
+        subscription.hasAnnounced = true;
         subscription.announcedVersion = metadataVersion;
         subscription.lastResponseNanos = loop.getActiveNanos();
       }
     }
-    if (source == null) {
+    if (source == null || isSourceEmpty(source)) {
       switchSource();
     }
+  }
+
+  /** Returns whether the source has answered without metadata, as after the loss of its disk. */
+  private boolean isSourceEmpty(Subscription current) {
+    return current.hasAnnounced && current.announcedVersion == 0 && getHighestVersion() > 0;
   }
 
   void onClose(int nodeId, Connection connection) {
