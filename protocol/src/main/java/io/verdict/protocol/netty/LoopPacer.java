@@ -1,19 +1,35 @@
 package io.verdict.protocol.netty;
 
 /**
- * Chooses the minimum interval between iterations from the recent event rate.
+ * Chooses the minimum interval between iterations.
  *
- * <p>Wake-ups and small writes cost far more than the messages they carry, so a busy loop lets
- * events accumulate. A lightly loaded loop does not wait. See journal/event-loop-pacing.md.
+ * <p>Wake-ups, small writes and cold caches cost far more than the messages they carry, so a busy
+ * loop lets events accumulate: briefly while processors are free, and longer the more its thread
+ * has to wait for one. A lightly loaded loop does not wait. See journal/event-loop-pacing.md.
  */
 final class LoopPacer {
   private static final long WINDOW_NANOS = 50_000_000;
+
+  // Without contention, the interval rises linearly between two event rates.
   private static final double MIN_PACED_EVENTS_PER_SECOND = 4_000;
   private static final double FULLY_PACED_EVENTS_PER_SECOND = 10_000;
+  private static final long UNCONTENDED_INTERVAL_NANOS = Long.getLong("p.base", 500_000);
+
+  /** Below this rate an interval would merge too few events to save anything. */
+  private static final double MIN_CONTENDED_EVENTS_PER_SECOND = 400;
+
+  /** The wake-up delay of a thread that finds a free processor. */
+  private static final long UNCONTENDED_DELAY_NANOS = 150_000;
+
+  private static final int INTERVAL_PER_DELAY = Integer.getInteger("p.k", 10);
 
   private final long maxIntervalNanos;
   private long windowStartNanos;
   private long windowEventCount;
+  private long windowDelayNanos;
+  private int windowDelayCount;
+  private boolean isBusy;
+  private double meanDelayNanos;
   private long intervalNanos;
 
   LoopPacer(long maxIntervalNanos, long nowNanos) {
@@ -21,23 +37,40 @@ final class LoopPacer {
     this.windowStartNanos = nowNanos;
   }
 
-  long getIntervalNanos() {
-    return intervalNanos;
+  /** Returns how long to wait after an iteration. A wait of 1 ns only samples the wake-up delay. */
+  long getWaitNanos(long iterationNanos) {
+    return Math.max(intervalNanos - iterationNanos, isBusy && windowDelayCount == 0 ? 1 : 0);
+  }
+
+  /** Records by how much a wait took longer than requested. */
+  void recordWakeUpDelay(long delayNanos) {
+    // The limit discounts a pause of the whole process.
+    windowDelayNanos += Math.max(0, Math.min(delayNanos, maxIntervalNanos / 2));
+    windowDelayCount++;
   }
 
   void recordEvents(int eventCount, long nowNanos) {
     windowEventCount += eventCount;
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      double eventsPerSecond = windowEventCount * 1e9 / elapsedNanos;
-      double load =
-          (eventsPerSecond - MIN_PACED_EVENTS_PER_SECOND)
-              / (FULLY_PACED_EVENTS_PER_SECOND - MIN_PACED_EVENTS_PER_SECOND);
-      long targetNanos = (long) (maxIntervalNanos * Math.max(0, Math.min(1, load)));
-      // Pacing lowers the rate of a closed-loop client. Rising in steps keeps it from oscillating.
-      intervalNanos = Math.min(targetNanos, intervalNanos + maxIntervalNanos / 16);
+      updateInterval(windowEventCount * 1e9 / elapsedNanos);
       windowStartNanos = nowNanos;
       windowEventCount = 0;
+      windowDelayNanos = 0;
+      windowDelayCount = 0;
     }
+  }
+
+  private void updateInterval(double eventsPerSecond) {
+    isBusy = eventsPerSecond >= MIN_CONTENDED_EVENTS_PER_SECOND;
+    meanDelayNanos +=
+        ((double) windowDelayNanos / Math.max(1, windowDelayCount) - meanDelayNanos) / 16;
+    double load =
+        (eventsPerSecond - MIN_PACED_EVENTS_PER_SECOND)
+            / (FULLY_PACED_EVENTS_PER_SECOND - MIN_PACED_EVENTS_PER_SECOND);
+    double targetNanos =
+        UNCONTENDED_INTERVAL_NANOS * Math.max(0, Math.min(1, load))
+            + INTERVAL_PER_DELAY * Math.max(0, meanDelayNanos - UNCONTENDED_DELAY_NANOS);
+    intervalNanos = isBusy ? Math.min((long) targetNanos, maxIntervalNanos) : 0;
   }
 }

@@ -248,7 +248,11 @@ public final class NettyLoop implements EventLoop {
     // Messages are counted too because pacing merges them into fewer I/O events.
     long endNanos = getMonotonicNanos();
     pacer.recordEvents(Math.max(ioEventCount, receivedMessageCount) + taskCount, endNanos);
-    LockSupport.parkNanos(startNanos + pacer.getIntervalNanos() - endNanos);
+    long waitNanos = pacer.getWaitNanos(endNanos - startNanos);
+    if (waitNanos > 0) {
+      LockSupport.parkNanos(waitNanos);
+      pacer.recordWakeUpDelay(getMonotonicNanos() - endNanos - waitNanos);
+    }
   }
 
   /** Leaves the tasks that are submitted meanwhile to the next iteration, so I/O never starves. */

@@ -1,4 +1,5 @@
 package io.verdict.protocol.netty;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -23,6 +24,7 @@ final class SocketTransport {
   private static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
       new FixedRecvByteBufAllocator(CACHED_BUFFER_BYTES).maxMessagesPerRead(32);
 
+  private static final int MAX_ACCEPTS_PER_ITERATION = 256;
   private static final boolean USE_EPOLL = Epoll.isAvailable();
 
   private SocketTransport() {}
@@ -34,6 +36,8 @@ final class SocketTransport {
   static Channel createServerChannel() {
     Channel channel = USE_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    // A paced loop would otherwise accept only a few connections per interval.
+    channel.config().<ServerChannelRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
     return channel;
   }
 

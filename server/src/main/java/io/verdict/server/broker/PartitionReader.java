@@ -1,4 +1,5 @@
 package io.verdict.server.broker;
+import java.util.Objects;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.server.broker.ReadResult.Status;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionReader {
   private static final int MIN_DISK_READ_BYTES = 64 << 10;
-  private static final long NOT_CACHED = -1;
+  
 
   private final Partition partition;
   private final Replica replica;
@@ -105,55 +106,12 @@ public final class PartitionReader {
     LogReader log = replica.getLog();
     BatchCollector collector = new BatchCollector(offset, maxBytes, range);
     long appliedIndex = replica.getAppliedIndex();
-    for (long index = findCachedIndex(offset); index <= appliedIndex; index++) {
-      LogEntry entry = log.getCachedEntry(index);
-      if (entry == null) {
-        break;
-      }
-      WriteEntry write = WriteEntry.findWrite(entry);
+    for (long index = log.findCachedIndex(offset); index <= appliedIndex && collector.nextOffset < range.endOffset(); index++) { WriteEntry write = WriteEntry.findWrite(Objects.requireNonNull(log.getCachedEntry(index)));
       if (write != null && !collector.addWrite(write)) {
         break;
       }
     }
     return collector.nextOffset > offset ? collector.getResult() : null;
-  }
-
-  /**
-   * Returns the index of the first cached write that ends above {@code offset}. The search gallops
-   * back from the tail, so its cost is logarithmic in the consumer's lag and it needs no index.
-   */
-  private long findCachedIndex(long offset) {
-    long high = replica.getAppliedIndex();
-    long low = high - 1;
-    for (long step = 2; getCachedEndOffset(low) > offset; step *= 2) {
-      high = low;
-      low -= step;
-    }
-    while (high - low > 1) {
-      long middle = low + (high - low) / 2;
-      if (getCachedEndOffset(middle) > offset) {
-        high = middle;
-      } else {
-        low = middle;
-      }
-    }
-    return high;
-  }
-
-  /** Returns the end offset of the last write at or before {@code lastIndex}. */
-  private long getCachedEndOffset(long lastIndex) {
-    LogReader log = replica.getLog();
-    for (long index = lastIndex; index > log.getBaseIndex(); index--) {
-      LogEntry entry = log.getCachedEntry(index);
-      if (entry == null) {
-        break;
-      }
-      WriteEntry write = WriteEntry.findWrite(entry);
-      if (write != null) {
-        return write.getEndOffset();
-      }
-    }
-    return NOT_CACHED;
   }
 
   private void readStoredEntries(long offset, int maxBytes, Consumer<ReadResult> callback) {

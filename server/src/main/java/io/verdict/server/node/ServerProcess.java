@@ -117,7 +117,7 @@ public final class ServerProcess {
     int processorCount = Runtime.getRuntime().availableProcessors();
     return loopCount > 0
         ? loopCount
-        : Math.max(1, Math.min(MAX_DEFAULT_LOOP_COUNT, processorCount / 2));
+        : Math.max(1, Math.min(MAX_DEFAULT_LOOP_COUNT, (processorCount + 1) / 2));
   }
 
   /** A broker does not load the native library. */

@@ -17,6 +17,12 @@ public interface LogReader {
   /** Returns an entry that is in memory: every unapplied entry, and recently applied ones. */
   @Nullable LogEntry getCachedEntry(long index);
 
+  /**
+   * Returns the index of the first applied entry in memory that ends above {@code offset}, or else
+   * the first unapplied index.
+   */
+  long findCachedIndex(long offset);
+
   /** Reads at least one entry from {@code firstIndex} on, and about {@code maxBytes} at most. */
   void readEntries(long firstIndex, int maxBytes, Consumer<@Nullable EntryRange> callback);
 

@@ -16,7 +16,9 @@ final class CacheBudget {
 
   private record WrittenChunk(StoredLog log, long lastIndex, long writtenNanos) {}
 
-  private final long budgetBytes;
+  final PagePool pagePool;
+
+ private final long budgetBytes;
   private final Clock clock;
 
   /** The logs with buffered entries, by the age of their oldest. */
@@ -30,6 +32,7 @@ final class CacheBudget {
   CacheBudget(long budgetBytes, Clock clock) {
     this.budgetBytes = budgetBytes;
     this.clock = clock;
+ pagePool = new PagePool(budgetBytes / 2);
   }
 
   boolean isBacklogged() {

@@ -1,4 +1,5 @@
 package io.verdict.server.wal;
+import java.util.function.Supplier;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.server.raft.LogReader.EntryRange;
@@ -63,8 +64,7 @@ final class SegmentStore {
   void writeChunk(
       SegmentInfo info,
       @Nullable Snapshot head,
-      List<LogEntry> entries,
-      List<IndexPoint> points,
+      Supplier<List<LogEntry>> entries, List<IndexPoint> points,
       Runnable onWritten) {
     writeWorker.submit(
         () -> {
@@ -72,7 +72,7 @@ final class SegmentStore {
             if (head != null) {
               file.writeHead(head);
             }
-            file.writeTail(entries, points, writeBuffer);
+            file.writeTail(entries.get(), points, writeBuffer);
           }
           unsyncedPaths.add(info.getPath());
           onWritten.run();

@@ -1,4 +1,5 @@
 package io.verdict.server.wal;
+import java.util.function.Supplier;
 
 import static io.verdict.protocol.InvariantViolation.check;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One group's log. Its indexes satisfy base ≤ written ≤ applied ≤ last. The segment files hold the
- * entries up to the written index, and the ring holds at least all later ones.
+ * entries up to the written index, and the cache holds at least all later ones.
  */
 final class StoredLog implements GroupLog {
   private final int groupId;
@@ -32,8 +33,9 @@ final class StoredLog implements GroupLog {
   private long commitIndex;
   private Snapshot snapshot;
   private TermIndex terms;
-  private EntryRing ring;
+  private EntryCache cache;
   private LogSegment lastSegment;
+  private long baseIndex;
   private long writtenIndex;
   private long bufferedHeapBytes;
   private boolean rollScheduled;
@@ -72,8 +74,9 @@ final class StoredLog implements GroupLog {
     if (segments.isEmpty()) {
       segments.add(createSegment(state.snapshot(), 0, -1));
     }
+    baseIndex = segments.get(0).getBaseIndex();
     lastSegment = segments.get(segments.size() - 1);
-    ring = new EntryRing(lastSegment.getEnd());
+    cache = new EntryCache(lastSegment.getEnd());
     state.entries().forEach(this::addEntry);
   }
 
@@ -106,16 +109,16 @@ final class StoredLog implements GroupLog {
 
   @Override
   public long getBaseIndex() {
-    return segments.get(0).getBaseIndex();
+    return baseIndex;
   }
 
   @Override
   public long getLastIndex() {
-    return ring.getLastIndex();
+    return cache.getLastIndex();
   }
 
   private long getAppliedIndex() {
-    return lastSegment.getLastIndex();
+    return cache.getAppliedIndex();
   }
 
   @Override
@@ -148,14 +151,14 @@ final class StoredLog implements GroupLog {
         appliedIndex,
         getLastIndex());
     logChange(new WalRecord.Append(groupId, index, appliedIndex, entry));
-    budget.removeBytes(ring.removeFrom(index));
+    budget.removeBytes(cache.removeFrom(index));
     addEntry(entry);
   }
 
   private void addEntry(LogEntry entry) {
-    ring.addEntry(entry);
-    terms.setLastTerm(ring.getLastIndex(), entry.term());
-    budget.addBytes(EntryRing.getHeapSize(entry));
+    cache.addEntry(entry);
+    terms.setLastTerm(cache.getLastIndex(), entry.term());
+    budget.addBytes(EntryCache.getHeapSize(entry));
   }
 
   @Override
@@ -168,10 +171,9 @@ final class StoredLog implements GroupLog {
         getAppliedIndex(),
         getLastIndex());
     markChanged();
-    LogEntry entry = ring.getEntry(index);
-    ring.setApplied(index, nextOffset, maxTimestamp);
+    LogEntry entry = cache.applyNextEntry(nextOffset, maxTimestamp, budget.pagePool);
     lastSegment.addEntry(entry, nextOffset, maxTimestamp, loop.getWallClockMillis());
-    int heapBytes = EntryRing.getHeapSize(entry);
+    int heapBytes = EntryCache.getHeapSize(entry);
     bufferedHeapBytes += heapBytes;
     budget.addBufferedBytes(this, heapBytes, /* firstInChunk= */ bufferedHeapBytes == heapBytes);
     if (lastSegment.getUnqueuedBytes() >= config.chunkBytes()) {
@@ -203,7 +205,8 @@ final class StoredLog implements GroupLog {
   private void discardContents() {
     budget.removeBufferedBytes(this, bufferedHeapBytes);
     bufferedHeapBytes = 0;
-    budget.removeBytes(ring.removeFrom(ring.getFirstIndex()));
+    budget.removeBytes(cache.removeFrom(getAppliedIndex() + 1));
+    discardThrough(getAppliedIndex());
     segments.forEach(store::deleteSegment);
   }
 
@@ -270,7 +273,7 @@ final class StoredLog implements GroupLog {
             loop.getWallClockMillis());
     LogSegment segment = new LogSegment(info, head, config.indexIntervalBytes());
     segmentStore.writeChunk(
-        info, head, List.of(), List.of(), () -> loop.execute(() -> segment.markWritten(info)));
+        info, head, List::of, List.of(), () -> loop.execute(() -> segment.markWritten(info)));
     return segment;
   }
 
@@ -284,9 +287,10 @@ final class StoredLog implements GroupLog {
       markChanged();
       segments.subList(0, count).forEach(store::deleteSegment);
       segments.subList(0, count).clear();
+      baseIndex = segments.get(0).getBaseIndex();
       terms.discardBefore(getBaseIndex());
       writtenIndex = Math.max(writtenIndex, getBaseIndex());
-      evictThrough(getBaseIndex());
+      discardThrough(baseIndex);
     }
   }
 
@@ -301,7 +305,7 @@ final class StoredLog implements GroupLog {
     budget.onChunkQueued(heapBytes);
     LogSegment segment = lastSegment;
     long firstIndex = segment.getQueuedInfo().getLastIndex() + 1;
-    List<LogEntry> entries = ring.copyEntries(firstIndex, segment.getLastIndex());
+    Supplier<List<LogEntry>> entries = cache.applied.shareEntries(firstIndex);
     List<IndexPoint> points = segment.advanceQueuedInfo();
     SegmentInfo info = segment.getQueuedInfo();
     segmentStore.writeChunk(
@@ -322,13 +326,20 @@ final class StoredLog implements GroupLog {
 
   void evictThrough(long index) {
     if (!deleted) {
-      budget.removeBytes(ring.removeThrough(Math.min(index, writtenIndex)));
-    }
+      budget.removeBytes(cache.removeThrough(Math.min(index, writtenIndex), budget.pagePool::releasePage)); } }
+
+  /** Does not reuse the pages, from which a queued chunk may still be written. */
+  private void discardThrough(long index) {
+    budget.removeBytes(cache.removeThrough(index, page -> {}));
   }
 
   @Override
   public @Nullable LogEntry getCachedEntry(long index) {
-    return ring.findEntry(index);
+    return cache.findEntry(index); }
+
+  @Override
+  public long findCachedIndex(long offset) {
+    return cache.applied.findTarget(new ReadTarget(ReadTarget.Kind.OFFSET, offset));
   }
 
   @Override
@@ -358,11 +369,11 @@ final class StoredLog implements GroupLog {
               || (byIndex
                   && (target.value() <= getBaseIndex() || target.value() > getLastIndex()))) {
             callback.accept(null);
-          } else if (ring.startsAtOrBefore(target) || ring.getFirstIndex() == getBaseIndex() + 1) {
-            long firstIndex = byIndex ? target.value() : ring.findTarget(target, getAppliedIndex());
+          } else if (cache.applied.startsAtOrBefore(target) || cache.applied.getFirstIndex() == getBaseIndex() + 1) {
+            long firstIndex = byIndex ? target.value() : cache.applied.findTarget(target);
             long lastIndex = byIndex ? getLastIndex() : getAppliedIndex();
             callback.accept(
-                new EntryRange(firstIndex, ring.copyEntries(firstIndex, lastIndex, maxBytes)));
+                new EntryRange(firstIndex, cache.copyEntries(firstIndex, lastIndex, maxBytes)));
           } else {
             readFromSegment(target, maxBytes, callback);
           }
@@ -462,7 +473,7 @@ final class StoredLog implements GroupLog {
             snapshot,
             terms.copyRunsThrough(appliedIndex),
             segments.stream().map(LogSegment::getQueuedInfo).toList(),
-            ring.copyEntries(appliedIndex + 1, getLastIndex()));
+            cache.copyEntries(appliedIndex + 1, getLastIndex(), Long.MAX_VALUE));
     return capturedState;
   }
 

@@ -264,7 +264,9 @@ final class MemoryLogStore implements LogStore {
     }
 
     @Override
-    public LogEntry getCachedEntry(long index) {
+    public long findCachedIndex(long offset) { throw new UnsupportedOperationException("Raft does not read by offset"); }
+
+ @Override public LogEntry getCachedEntry(long index) {
       long lastEvictedIndex = Math.max(getBaseIndex(), appliedIndex - CACHED_APPLIED_ENTRY_COUNT);
       return index > lastEvictedIndex && index <= getLastIndex() ? getEntry(index) : null;
     }

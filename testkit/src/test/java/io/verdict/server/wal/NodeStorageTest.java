@@ -98,7 +98,7 @@ final class NodeStorageTest {
             .filter(index -> node.log.getCachedEntry(index) != null)
             .count();
     long maxCount =
-        StorageConfig.TINY.cacheBytes() / EntryRing.getHeapSize(StorageFixture.createEntry(1));
+        StorageConfig.TINY.cacheBytes() / EntryCache.getHeapSize(StorageFixture.createEntry(1));
     assertThat(cachedCount).isBetween(maxCount / 2, maxCount);
     assertThat(node.log.getCachedEntry(5000)).isNotNull();
   }
