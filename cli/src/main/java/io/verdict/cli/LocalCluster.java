@@ -95,7 +95,9 @@ record LocalCluster(List<LocalNode> nodes) {
             Files.newBufferedWriter(nodeDirectory.resolve(LocalNode.CONFIG_FILE))) {
           settings.store(writer, null);
         }
-        Files.write(nodeDirectory.resolve(LocalNode.JVM_OPTIONS_FILE), createJvmOptions(layout));
+        Files.write(
+            nodeDirectory.resolve(LocalNode.JVM_OPTIONS_FILE),
+            createJvmOptions(layout, nodeId <= layout.controllerCount()));
       }
     }
     return readCluster(directory);
@@ -216,18 +218,28 @@ record LocalCluster(List<LocalNode> nodes) {
     return settings;
   }
 
-  /** Gives each node an equal share of the processors, and of half the memory. */
-  private static List<String> createJvmOptions(Layout layout) {
-    int processorCount =
-        Math.max(1, Runtime.getRuntime().availableProcessors() / layout.getNodeCount());
+  /**
+   * Gives each node an equal share of the processors, and a heap to match. A controller sees every
+   * transaction, so its share does not shrink with the number of brokers.
+   */
+  private static List<String> createJvmOptions(Layout layout, boolean isController) {
+    int shareCount = isController ? Math.min(10, layout.getNodeCount()) : layout.getNodeCount();
+    int processorCount = Math.max(1, Runtime.getRuntime().availableProcessors() / shareCount);
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long heapMib = Math.max(256, Math.min(2048, memoryMib / 3 / layout.getNodeCount()));
+    long heapMib =
+        Math.max(
+            256,
+            Math.min(384L * Math.min(processorCount, 4), memoryMib / 3 / layout.getNodeCount()));
     return List.of(
         "-XX:ActiveProcessorCount=" + processorCount,
         "-Xmx" + heapMib + "m",
         "-Xms" + heapMib + "m",
         processorCount > 1 ? "-XX:+UseG1GC" : "-XX:+UseSerialGC",
+        "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next one.
+        "-XX:+UseTransparentHugePages",
+        "-XX:+AlwaysPreTouch",
+        "-Dio.netty.leakDetection.level=disabled",
         "-XX:+ExitOnOutOfMemoryError",
         "-Dverdict.log.level=INFO");
   }

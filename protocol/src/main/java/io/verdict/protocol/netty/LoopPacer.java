@@ -13,7 +13,7 @@ final class LoopPacer {
   // Without contention, the interval rises linearly between two event rates.
   private static final double MIN_PACED_EVENTS_PER_SECOND = 4_000;
   private static final double FULLY_PACED_EVENTS_PER_SECOND = 10_000;
-  private static final long UNCONTENDED_INTERVAL_NANOS = Long.getLong("p.base", 500_000);
+  private static final long UNCONTENDED_INTERVAL_NANOS = 500_000;
 
   /** Below this rate an interval would merge too few events to save anything. */
   private static final double MIN_CONTENDED_EVENTS_PER_SECOND = 400;
@@ -21,7 +21,7 @@ final class LoopPacer {
   /** The wake-up delay of a thread that finds a free processor. */
   private static final long UNCONTENDED_DELAY_NANOS = 150_000;
 
-  private static final int INTERVAL_PER_DELAY = Integer.getInteger("p.k", 10);
+  private static final int INTERVAL_PER_DELAY = 10;
 
   private final long maxIntervalNanos;
   private long windowStartNanos;

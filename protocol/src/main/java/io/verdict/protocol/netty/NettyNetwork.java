@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /** Event loops on daemon threads, connected over TCP. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
 public final class NettyNetwork implements Network {
-  public static final Duration DEFAULT_MAX_PACING_INTERVAL = Duration.ofMillis(Long.getLong("p.max", 10));
+  public static final Duration DEFAULT_MAX_PACING_INTERVAL = Duration.ofMillis(10);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int RESOLVER_THREAD_COUNT = 4;

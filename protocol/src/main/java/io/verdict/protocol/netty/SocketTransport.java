@@ -1,5 +1,4 @@
 package io.verdict.protocol.netty;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -7,6 +6,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -37,7 +37,10 @@ final class SocketTransport {
     Channel channel = USE_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
     // A paced loop would otherwise accept only a few connections per interval.
-    channel.config().<ServerChannelRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
+    channel
+        .config()
+        .<ServerChannelRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
     return channel;
   }
 

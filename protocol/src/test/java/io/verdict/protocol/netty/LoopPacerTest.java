@@ -5,31 +5,49 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LoopPacerTest {
-  private static final long MAX_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_INTERVAL_NANOS = 10_000_000;
+  private static final long IDLE_DELAY_NANOS = 80_000;
+  private static final long CONTENDED_DELAY_NANOS = 3_000_000;
 
   private final LoopPacer pacer = new LoopPacer(MAX_INTERVAL_NANOS, 0);
   private long nowNanos;
 
   @Test
-  void pacesOnlyWhileEventRateIsHigh() {
-    recordEvents(2, 2000);
-    assertThat(pacer.getIntervalNanos()).isZero();
-    recordEvents(50, 2000);
-    assertThat(pacer.getIntervalNanos()).isEqualTo(MAX_INTERVAL_NANOS);
-    recordEvents(2, 100);
-    assertThat(pacer.getIntervalNanos()).isZero();
+  void pacesBrieflyWhileEventRateIsHighAndProcessorsAreFree() {
+    recordEvents(2, IDLE_DELAY_NANOS, 2000);
+    assertThat(pacer.getWaitNanos(0)).isLessThanOrEqualTo(1);
+    recordEvents(50, IDLE_DELAY_NANOS, 2000);
+    assertThat(pacer.getWaitNanos(0)).isBetween(100_000L, 1_000_000L);
+    recordEvents(2, IDLE_DELAY_NANOS, 100);
+    assertThat(pacer.getWaitNanos(0)).isLessThanOrEqualTo(1);
   }
 
   @Test
-  void barelyPacesAfterShortBurst() {
-    recordEvents(100_000, 1);
-    recordEvents(0, 49);
-    assertThat(pacer.getIntervalNanos()).isLessThan(MAX_INTERVAL_NANOS / 10);
+  void pacesLongerOnlyWhileProcessorsAreContended() {
+    recordEvents(2, CONTENDED_DELAY_NANOS, 2000);
+    assertThat(pacer.getWaitNanos(0)).isEqualTo(MAX_INTERVAL_NANOS);
+    recordEvents(2, IDLE_DELAY_NANOS, 5000);
+    assertThat(pacer.getWaitNanos(0)).isLessThanOrEqualTo(1);
   }
 
-  private void recordEvents(int eventsPerMillisecond, int durationMillis) {
+  @Test
+  void neverPacesNearlyIdleLoop() {
+    recordEvents(0, CONTENDED_DELAY_NANOS, 2000);
+    assertThat(pacer.getWaitNanos(0)).isZero();
+  }
+
+  @Test
+  void discountsPauseOfProcess() {
+    recordEvents(2, IDLE_DELAY_NANOS, 2000);
+    recordEvents(2, 5_000_000_000L, 1);
+    recordEvents(2, IDLE_DELAY_NANOS, 100);
+    assertThat(pacer.getWaitNanos(0)).isLessThanOrEqualTo(1);
+  }
+
+  private void recordEvents(int eventsPerMillisecond, long wakeUpDelayNanos, int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis++) {
       nowNanos += 1_000_000;
+      pacer.recordWakeUpDelay(wakeUpDelayNanos);
       pacer.recordEvents(eventsPerMillisecond, nowNanos);
     }
   }

@@ -1,5 +1,4 @@
 package io.verdict.server.broker;
-import java.util.Objects;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.server.broker.ReadResult.Status;
@@ -10,6 +9,7 @@ import io.verdict.server.raft.Replica;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionReader {
   private static final int MIN_DISK_READ_BYTES = 64 << 10;
-  
 
   private final Partition partition;
   private final Replica replica;
@@ -106,7 +105,10 @@ public final class PartitionReader {
     LogReader log = replica.getLog();
     BatchCollector collector = new BatchCollector(offset, maxBytes, range);
     long appliedIndex = replica.getAppliedIndex();
-    for (long index = log.findCachedIndex(offset); index <= appliedIndex && collector.nextOffset < range.endOffset(); index++) { WriteEntry write = WriteEntry.findWrite(Objects.requireNonNull(log.getCachedEntry(index)));
+    for (long index = log.findCachedIndex(offset);
+        index <= appliedIndex && collector.nextOffset < range.endOffset();
+        index++) {
+      WriteEntry write = WriteEntry.findWrite(Objects.requireNonNull(log.getCachedEntry(index)));
       if (write != null && !collector.addWrite(write)) {
         break;
       }

@@ -40,7 +40,8 @@ public enum Setting {
       "false",
       "Permits a `listener` or `http.listener` beyond loopback without authentication, which gives full control to anyone who can reach it."),
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
-  EVENT_LOOP_COUNT("0", "The number of event loops. 0 means half the processors, rounded up, at most 8."),
+  EVENT_LOOP_COUNT(
+      "0", "The number of event loops. 0 means half the processors, rounded up, at most 8."),
   KEY_RETENTION_MS(
       "86400000",
       "How long a committed idempotency key rejects duplicates. Give every controller the same value."),

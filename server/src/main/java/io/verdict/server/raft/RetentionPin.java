@@ -58,9 +58,13 @@ final class RetentionPin implements LogReader {
 
   @Override
   public @Nullable LogEntry getCachedEntry(long index) {
-    return storage.getCachedEntry(index); }
+    return storage.getCachedEntry(index);
+  }
 
- @Override public long findCachedIndex(long offset) { return storage.findCachedIndex(offset); }
+  @Override
+  public long findCachedIndex(long offset) {
+    return storage.findCachedIndex(offset);
+  }
 
   @Override
   public void readEntries(long firstIndex, int maxBytes, Consumer<@Nullable EntryRange> callback) {

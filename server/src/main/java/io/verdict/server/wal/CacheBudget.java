@@ -18,7 +18,7 @@ final class CacheBudget {
 
   final PagePool pagePool;
 
- private final long budgetBytes;
+  private final long budgetBytes;
   private final Clock clock;
 
   /** The logs with buffered entries, by the age of their oldest. */
@@ -32,7 +32,7 @@ final class CacheBudget {
   CacheBudget(long budgetBytes, Clock clock) {
     this.budgetBytes = budgetBytes;
     this.clock = clock;
- pagePool = new PagePool(budgetBytes / 2);
+    pagePool = new PagePool(budgetBytes / 2);
   }
 
   boolean isBacklogged() {

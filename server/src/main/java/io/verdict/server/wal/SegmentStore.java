@@ -1,5 +1,4 @@
 package io.verdict.server.wal;
-import java.util.function.Supplier;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.server.raft.LogReader.EntryRange;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +64,8 @@ final class SegmentStore {
   void writeChunk(
       SegmentInfo info,
       @Nullable Snapshot head,
-      Supplier<List<LogEntry>> entries, List<IndexPoint> points,
+      Supplier<List<LogEntry>> entries,
+      List<IndexPoint> points,
       Runnable onWritten) {
     writeWorker.submit(
         () -> {

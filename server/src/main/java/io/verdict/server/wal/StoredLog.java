@@ -1,5 +1,4 @@
 package io.verdict.server.wal;
-import java.util.function.Supplier;
 
 import static io.verdict.protocol.InvariantViolation.check;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -326,7 +326,10 @@ final class StoredLog implements GroupLog {
 
   void evictThrough(long index) {
     if (!deleted) {
-      budget.removeBytes(cache.removeThrough(Math.min(index, writtenIndex), budget.pagePool::releasePage)); } }
+      budget.removeBytes(
+          cache.removeThrough(Math.min(index, writtenIndex), budget.pagePool::releasePage));
+    }
+  }
 
   /** Does not reuse the pages, from which a queued chunk may still be written. */
   private void discardThrough(long index) {
@@ -335,7 +338,8 @@ final class StoredLog implements GroupLog {
 
   @Override
   public @Nullable LogEntry getCachedEntry(long index) {
-    return cache.findEntry(index); }
+    return cache.findEntry(index);
+  }
 
   @Override
   public long findCachedIndex(long offset) {
@@ -369,7 +373,8 @@ final class StoredLog implements GroupLog {
               || (byIndex
                   && (target.value() <= getBaseIndex() || target.value() > getLastIndex()))) {
             callback.accept(null);
-          } else if (cache.applied.startsAtOrBefore(target) || cache.applied.getFirstIndex() == getBaseIndex() + 1) {
+          } else if (cache.applied.startsAtOrBefore(target)
+              || cache.applied.getFirstIndex() == getBaseIndex() + 1) {
             long firstIndex = byIndex ? target.value() : cache.applied.findTarget(target);
             long lastIndex = byIndex ? getLastIndex() : getAppliedIndex();
             callback.accept(

@@ -65,9 +65,20 @@ final class LocalProcesses implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     if (javaOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      // A pause of the load process would count as latency of the cluster.
-      command.add("-XX:+UseZGC");
+      // Pauses and page faults of the load process would count as latency of the cluster.
+      int threadCount = launch.hello().threadCount();
+      command.addAll(
+          List.of(
+              "-XX:+UseParallelGC",
+              "-XX:ParallelGCThreads=" + threadCount,
+              "-Xmn" + 128 * threadCount + "m",
+              "-Xms" + 384 * threadCount + "m",
+              "-XX:+AlwaysPreTouch",
+              "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next one.
+              "-XX:+UseTransparentHugePages"));
     }
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("-Dio.netty.leakDetection.level=disabled");
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.addAll(javaOptions);
     command.addAll(

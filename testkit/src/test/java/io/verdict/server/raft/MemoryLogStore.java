@@ -264,9 +264,12 @@ final class MemoryLogStore implements LogStore {
     }
 
     @Override
-    public long findCachedIndex(long offset) { throw new UnsupportedOperationException("Raft does not read by offset"); }
+    public long findCachedIndex(long offset) {
+      throw new UnsupportedOperationException("Raft does not read by offset");
+    }
 
- @Override public LogEntry getCachedEntry(long index) {
+    @Override
+    public LogEntry getCachedEntry(long index) {
       long lastEvictedIndex = Math.max(getBaseIndex(), appliedIndex - CACHED_APPLIED_ENTRY_COUNT);
       return index > lastEvictedIndex && index <= getLastIndex() ? getEntry(index) : null;
     }
