@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       HealthCommand.class,
       LogCommand.class,
+      AuditCommand.class,
       RecoverCommand.class,
       TopicCommand.class,
       BrokerCommand.class,

@@ -119,6 +119,22 @@ class NativeSecurityIT {
   }
 
   @Test
+  void auditNeedsReadOnTheCluster() throws IOException {
+    String describe = "--operation describe --topic orders --cluster";
+    Map<String, Object> viewer = secure.createUser("audit-viewer", describe);
+    Map<String, Object> auditor =
+        secure.createUser("auditor", describe, "--operation read --cluster");
+
+    assertThat(secure.runCommand(viewer, "audit").error()).contains("NOT_AUTHORIZED");
+    try (VerdictAdmin admin = VerdictAdmin.open(viewer)) {
+      assertThatThrownBy(() -> admin.readDecisions(0, List.of()))
+          .hasMessageContaining("NOT_AUTHORIZED");
+    }
+    assertThat(secure.runCommand(auditor, "audit").output())
+        .contains("on 1 replicas. Disagreements: 0");
+  }
+
+  @Test
   void verifiesTheHostNameByDefault() {
     Address unlisted = new Address("localhost", getControllerAddress().port());
     Map<String, Object> properties = secure.createCertificateProperties("admin");

@@ -4,6 +4,7 @@ import io.verdict.client.AdminSession.Call;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
@@ -168,6 +169,26 @@ final class AdminCalls {
         nodeId,
         requestId -> new NodeMessage.RecoverGroups(requestId, directoryIds, apply),
         response -> call.complete(((NodeMessage.RecoveryReport) response).groups()));
+  }
+
+  void readMarkers(Call<AuditMessage.MarkerPage> call, int nodeId, int groupId, long firstIndex) {
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        groupId,
+        nodeId,
+        new AuditMessage.ReadMarkers(requestId, groupId, firstIndex),
+        response -> call.complete((AuditMessage.MarkerPage) response));
+  }
+
+  void readDecisions(Call<List<AuditMessage.State>> call, int shard, List<TransactionId> ids) {
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(shard),
+        NodeIdentity.NO_NODE,
+        new AuditMessage.ReadDecisions(requestId, shard, ids),
+        response -> call.complete(((AuditMessage.DecisionStates) response).states()));
   }
 
   private void askNode(

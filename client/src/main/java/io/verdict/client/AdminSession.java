@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
@@ -184,6 +185,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(descriptions.requestId(), descriptions.error(), message);
     } else if (message instanceof ControllerMessage.AccessDescription access) {
       deliverResponse(access.requestId(), access.error(), message);
+    } else if (message instanceof AuditMessage.MarkerPage page) {
+      deliverResponse(page.requestId(), page.error(), message);
+    } else if (message instanceof AuditMessage.DecisionStates states) {
+      deliverResponse(states.requestId(), states.error(), message);
     } else if (message instanceof NodeMessage.RecoveryReport report) {
       deliverResponse(report.requestId(), report.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {

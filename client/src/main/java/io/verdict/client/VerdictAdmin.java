@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -8,6 +9,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -284,6 +286,35 @@ public final class VerdictAdmin implements AutoCloseable {
       int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
     Map<Integer, Long> copy = new TreeMap<>(directoryIds);
     return startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, apply));
+  }
+
+  /**
+   * One step of {@code verdict audit}: returns a page of the writes and markers in one replica of a
+   * partition. It needs READ on the cluster.
+   */
+  public AuditMessage.MarkerPage readMarkers(int nodeId, int groupId, long firstIndex) {
+    return awaitCall(() -> readMarkersAsync(nodeId, groupId, firstIndex));
+  }
+
+  /** The asynchronous form of {@link #readMarkers}. */
+  public CompletableFuture<AuditMessage.MarkerPage> readMarkersAsync(
+      int nodeId, int groupId, long firstIndex) {
+    return startCall((calls, call) -> calls.readMarkers(call, nodeId, groupId, firstIndex));
+  }
+
+  /**
+   * One step of {@code verdict audit}: returns the states of up to 1,024 transactions of {@code
+   * shard}, in the order of {@code ids}. It needs READ on the cluster.
+   */
+  public List<AuditMessage.State> readDecisions(int shard, List<TransactionId> ids) {
+    return awaitCall(() -> readDecisionsAsync(shard, ids));
+  }
+
+  /** The asynchronous form of {@link #readDecisions}. */
+  public CompletableFuture<List<AuditMessage.State>> readDecisionsAsync(
+      int shard, List<TransactionId> ids) {
+    List<TransactionId> copy = List.copyOf(ids);
+    return startCall((calls, call) -> calls.readDecisions(call, shard, copy));
   }
 
   /** Fails the calls in progress and releases the connections. */

@@ -19,6 +19,8 @@ public final class MessageCodec {
               CoordinatorMessage.class,
               4,
               BrokerMessage.class,
+              5,
+              AuditMessage.class,
               15,
               FaultMessage.class));
 

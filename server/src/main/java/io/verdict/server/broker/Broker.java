@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
@@ -72,6 +73,7 @@ public final class Broker {
     MessageDispatcher dispatcher = loopContext.dispatcher();
     dispatcher.register(Write.class, writeHandler::handleNativeWrite);
     dispatcher.register(ProducerPing.class, writeHandler::handlePing);
+    dispatcher.register(ReadMarkers.class, new MarkerReader(this::getPartition)::readMarkers);
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
     dispatcher.register(
         ProducerStatus.class, (connection, status) -> producers.handleStatus(status));

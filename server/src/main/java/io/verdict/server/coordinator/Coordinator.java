@@ -6,6 +6,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
@@ -104,6 +105,14 @@ public final class Coordinator {
   }
 
   private void registerTransactionHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        ReadDecisions.class,
+        (connection, message) ->
+            routeToLeader(
+                DecisionReader.isValidRequest(message),
+                message.shard(),
+                leader -> leader.decisions().readDecisions(connection, message),
+                error -> connection.send(DecisionReader.createRefusal(message, error))));
     dispatcher.register(
         GetTransactionOwner.class,
         (connection, message) ->

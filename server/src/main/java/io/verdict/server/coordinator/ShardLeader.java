@@ -11,7 +11,8 @@ record ShardLeader(
     ProducerManager producers,
     EpochPropagator propagator,
     EpochEvictor evictor,
-    ProducerDirectory directory) {
+    ProducerDirectory directory,
+    DecisionReader decisions) {
 
   static ShardLeader startTerm(
       LoopContext context,
@@ -31,7 +32,8 @@ record ShardLeader(
         new ProducerManager(state, store, log, propagator, config),
         propagator,
         new EpochEvictor(state, log, context.cluster(), context.loop(), config),
-        new ProducerDirectory(state, store, log, transactions));
+        new ProducerDirectory(state, store, log, transactions),
+        new DecisionReader(state, store, log));
   }
 
   void onEntryApplied(long index) {

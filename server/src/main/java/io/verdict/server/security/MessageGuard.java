@@ -6,6 +6,7 @@ import static io.verdict.protocol.security.Operation.CREATE;
 import static io.verdict.protocol.security.Operation.DELETE;
 import static io.verdict.protocol.security.Operation.DESCRIBE;
 import static io.verdict.protocol.security.Operation.INJECT_FAULTS;
+import static io.verdict.protocol.security.Operation.READ;
 import static io.verdict.protocol.security.Operation.RESOLVE;
 import static io.verdict.protocol.security.Operation.WRITE;
 import static io.verdict.protocol.security.ResourceType.CLUSTER;
@@ -15,6 +16,10 @@ import static io.verdict.protocol.security.ResourceType.TOPIC;
 import static io.verdict.protocol.security.ResourceType.TRANSACTIONAL_ID;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.AuditMessage.DecisionStates;
+import io.verdict.protocol.message.AuditMessage.MarkerPage;
+import io.verdict.protocol.message.AuditMessage.ReadDecisions;
+import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
@@ -88,6 +93,7 @@ public final class MessageGuard {
     allowAuthenticated(RefreshProducer.class);
     addTransactionRules();
     addKeyRules();
+    addAuditRules();
     addAdministrationRules();
   }
 
@@ -147,6 +153,17 @@ public final class MessageGuard {
         (principal, resolve) ->
             authorizer.authorizeRequest(principal, RESOLVE, IDEMPOTENCY_KEY, resolve.key()),
         (resolve, error) -> createKeyRefusal(resolve.requestId(), error));
+  }
+
+  private void addAuditRules() {
+    addRule(
+        ReadMarkers.class,
+        (principal, read) -> authorizeOnCluster(principal, READ),
+        (read, error) -> new MarkerPage(read.requestId(), error, 0, 0, 0, false, List.of()));
+    addRule(
+        ReadDecisions.class,
+        (principal, read) -> authorizeOnCluster(principal, READ),
+        (read, error) -> new DecisionStates(read.requestId(), error, List.of()));
   }
 
   private void addAdministrationRules() {

@@ -1,0 +1,158 @@
+package io.verdict.cli;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Lists;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictException;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.AuditMessage.MarkerPage;
+import io.verdict.protocol.message.AuditMessage.PartitionEvent;
+import io.verdict.protocol.message.AuditMessage.ReadDecisions;
+import io.verdict.protocol.message.AuditMessage.State;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Compares one replica with the state log, a page at a time. Between pages it keeps only the
+ * transactions without a marker, whose number the broker limits.
+ */
+final class ReplicaAudit {
+  /** The time that promise 6 allows a partition to release its readers. */
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final VerdictAdmin admin;
+  private final UUID clusterId;
+  private final AuditReport.Replica replica;
+  private final AuditReport report;
+  private final Map<TransactionId, PartitionEvent> unmarkedWrites = new LinkedHashMap<>();
+  private long nextIndex;
+
+  /** An event, and the state of its transaction in the state log. */
+  private record Comparison(PartitionEvent event, State decision) {}
+
+  /** A failure of this replica only. After any other failure the audit cannot continue. */
+  private static final class UnreadableReplicaException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    UnreadableReplicaException(VerdictException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  ReplicaAudit(
+      VerdictAdmin admin, UUID clusterId, AuditReport.Replica replica, AuditReport report) {
+    this.admin = admin;
+    this.clusterId = clusterId;
+    this.replica = replica;
+    this.report = report;
+  }
+
+  /** Audits the entries that are committed now, and adds the result to the report. */
+  void auditReplica() throws InterruptedException {
+    try {
+      MarkerPage page = auditPage();
+      for (long lastIndex = page.appliedIndex(); nextIndex <= lastIndex; ) {
+        page = auditPage();
+      }
+      // A follower may lag for any time, so only a serving leader can be said to lack a marker.
+      if (page.isServing()) {
+        findMissingMarkers();
+      }
+      report.countReplica();
+    } catch (UnreadableReplicaException failure) {
+      report.addUnreadReplica(replica, String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private MarkerPage auditPage() throws UnreadableReplicaException {
+    MarkerPage page = readPage();
+    if (page.firstIndex() != nextIndex) {
+      // Retention has deleted entries, which may include the markers of these writes.
+      unmarkedWrites.clear();
+    }
+    nextIndex = page.nextIndex();
+    List<PartitionEvent> markers = new ArrayList<>();
+    for (PartitionEvent event : page.events()) {
+      if (event.state() == State.OPEN) {
+        unmarkedWrites.putIfAbsent(event.transactionId(), event);
+      } else {
+        unmarkedWrites.remove(event.transactionId());
+        markers.add(event);
+      }
+    }
+    // A decision is committed before its marker is appended, so any difference is final.
+    findDifferences(markers).forEach(this::reportDisagreement);
+    report.countMarkers(markers.size());
+    return page;
+  }
+
+  private MarkerPage readPage() throws UnreadableReplicaException {
+    try {
+      return admin.readMarkers(replica.nodeId(), replica.groupId(), nextIndex);
+    } catch (VerdictException failure) {
+      if (failure.getErrorCode() == ErrorCode.NOT_AUTHORIZED) {
+        throw failure;
+      }
+      throw new UnreadableReplicaException(failure);
+    }
+  }
+
+  /** Follows the log until each decided transaction has its marker, or the timeout elapses. */
+  private void findMissingMarkers() throws UnreadableReplicaException, InterruptedException {
+    List<Comparison> decided = findDifferences(unmarkedWrites.values());
+    long deadlineNanos = System.nanoTime() + MARKER_TIMEOUT.toNanos();
+    while (!decided.isEmpty()) {
+      MarkerPage page = auditPage();
+      decided.removeIf(
+          write -> !write.event().equals(unmarkedWrites.get(write.event().transactionId())));
+      if (!page.isServing()) {
+        return;
+      }
+      if (!decided.isEmpty() && nextIndex > page.appliedIndex()) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          decided.forEach(this::reportDisagreement);
+          return;
+        }
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      }
+    }
+  }
+
+  /** Returns the events whose state differs from their transaction's state in the state log. */
+  private List<Comparison> findDifferences(Collection<PartitionEvent> events) {
+    List<Comparison> differences = new ArrayList<>();
+    Map<Integer, List<PartitionEvent>> eventsByShard =
+        events.stream().collect(groupingBy(event -> event.transactionId().shard()));
+    for (Map.Entry<Integer, List<PartitionEvent>> shard : eventsByShard.entrySet()) {
+      for (List<PartitionEvent> batch :
+          Lists.partition(shard.getValue(), ReadDecisions.MAX_TRANSACTION_COUNT)) {
+        List<TransactionId> ids = batch.stream().map(PartitionEvent::transactionId).toList();
+        List<State> decisions = admin.readDecisions(shard.getKey(), ids);
+        for (int index = 0; index < batch.size(); index++) {
+          if (batch.get(index).state() != decisions.get(index)) {
+            differences.add(new Comparison(batch.get(index), decisions.get(index)));
+          }
+        }
+      }
+    }
+    return differences;
+  }
+
+  private void reportDisagreement(Comparison comparison) {
+    PartitionEvent event = comparison.event();
+    String handle = new TransactionHandle(clusterId, event.transactionId()).toString();
+    report.addDisagreement(
+        new AuditReport.Disagreement(
+            replica, event.logIndex(), handle, event.state(), comparison.decision()));
+  }
+}
