@@ -12,6 +12,7 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.Ping;
@@ -166,21 +167,29 @@ class NativeFuzzIT {
       // Each admin request costs an fsync.
       int count =
           type == AdminRequest.class ? MESSAGES_PER_CONNECTION / 5 : MESSAGES_PER_CONNECTION;
+      int pendingCount = 0;
       for (int index = 0; index < count; index++) {
         Message message = generator.generateMessage(type);
         if (message != null && !deletesTargetTopic(message)) {
           client.sendMessage(message);
+          pendingCount += message instanceof Write ? 1 : 0;
         }
       }
       client.sendMessage(new Ping());
-      // A node closes the connection if it lacks the role that handles the type.
-      Object event;
-      do {
-        event = client.receiveEvent(Object.class);
+      pendingCount++;
+      // A write is answered after its fsync, so the pong may overtake its response.
+      while (pendingCount > 0) {
+        Object event = client.receiveEvent(Object.class);
         if (event instanceof WriteResponse response) {
           writeErrors.add(response.error());
+          pendingCount--;
+        } else if (event instanceof Pong) {
+          pendingCount--;
+        } else if (event instanceof Closure) {
+          // A node closes the connection if it lacks the role that handles the type.
+          break;
         }
-      } while (!(event instanceof Pong || event instanceof Closure));
+      }
     }
     checkNodes();
   }
