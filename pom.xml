@@ -25,6 +25,7 @@
     <module>testkit</module>
     <module>cli</module>
     <module>examples/checkout</module>
+    <module>independent-check</module>
   </modules>
 
   <properties>
