@@ -80,7 +80,9 @@ final class DeliveryChecks {
         report.require(offset == delivery.offset(), Violation.OFFSET_CONFLICT, offset, delivery);
         Integer lastIndex = lastIndexes.put(delivery.partition(), delivery.writeIndex());
         report.require(
-            lastIndex == null || lastIndex <= delivery.writeIndex(), Violation.SEND_ORDER, received);
+            lastIndex == null || lastIndex <= delivery.writeIndex(),
+            Violation.SEND_ORDER,
+            received);
       }
     }
   }

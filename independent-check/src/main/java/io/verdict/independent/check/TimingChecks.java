@@ -101,7 +101,9 @@ final class TimingChecks {
       report.updateMaximum("admission after the loss of the quorum", sinceLossMicros);
     }
     report.require(
-        refused ? durationMicros <= REFUSAL_LIMIT_MICROS : sinceLossMicros <= REFUSAL_START_LIMIT_MICROS,
+        refused
+            ? durationMicros <= REFUSAL_LIMIT_MICROS
+            : sinceLossMicros <= REFUSAL_START_LIMIT_MICROS,
         Violation.MISSING_REFUSAL,
         submission,
         outage);

@@ -1,7 +1,6 @@
 package io.verdict.independent.history;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
@@ -67,7 +66,12 @@ public sealed interface Event {
    * @param logIndex the position of the decision, or 0 if the call gave none
    */
   record Answer(
-      String subject, Query query, Interval call, State state, @Nullable String winner, long logIndex)
+      String subject,
+      Query query,
+      Interval call,
+      State state,
+      @Nullable String winner,
+      long logIndex)
       implements Event {}
 
   /**

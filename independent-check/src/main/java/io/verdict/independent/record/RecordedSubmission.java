@@ -158,7 +158,13 @@ final class RecordedSubmission {
       appendEvent(ending, outcome, call, Result.ABORTED, aborted.reason(), 1, List.of());
     } else if (outcome instanceof Unknown unknown) {
       appendEvent(
-          ending, outcome, call, Result.UNKNOWN, unknown.reason(), unknown.attemptCount(), List.of());
+          ending,
+          outcome,
+          call,
+          Result.UNKNOWN,
+          unknown.reason(),
+          unknown.attemptCount(),
+          List.of());
     }
     Handle handle = transaction == null ? null : transaction.getHandle();
     answers.recordOutcome(handle, key, Query.END_TRANSACTION, call, outcome);

@@ -51,7 +51,9 @@ public final class RereadCommand implements Callable<Integer> {
                   load.streamEvents(Answer.class).map(Answer::winner))
               .filter(Objects::nonNull)
               .distinct()
-              .map(handle -> () -> answers.resolveHandle(Handle.parse(handle), Query.FINAL_RESOLVE)));
+              .map(
+                  handle ->
+                      () -> answers.resolveHandle(Handle.parse(handle), Query.FINAL_RESOLVE)));
       runInParallel(
           load.streamEvents(Submission.class)
               .map(Submission::key)
@@ -60,7 +62,8 @@ public final class RereadCommand implements Callable<Integer> {
               .map(key -> () -> answers.resolveKey(key, Query.FINAL_RESOLVE)));
       runInParallel(
           Stream.of(Reader.REREAD, Reader.COPY)
-              .map(reader -> new TopicReader(bootstrapServers, run, reader, history)::readUntilEnd));
+              .map(
+                  reader -> new TopicReader(bootstrapServers, run, reader, history)::readUntilEnd));
     }
     return 0;
   }

@@ -76,7 +76,8 @@ final class Scenarios {
         null,
         (submission, handle) -> {
           submission.flushRecords();
-          runConcurrently(replace, ThreadLocalRandom.current().nextInt(4) == 0 ? replace : () -> {});
+          runConcurrently(
+              replace, ThreadLocalRandom.current().nextInt(4) == 0 ? replace : () -> {});
           followUp(submission.commitTransaction(), null);
         });
     commitKey(producer, createKey());

@@ -17,7 +17,6 @@ import io.verdict.independent.history.Interval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A valid history whose fields a test can corrupt. Two overlapping transactions each commit two
