@@ -25,7 +25,7 @@ class DecoderFuzzTest {
 
   @Test
   void decodesOrThrowsMalformedData() throws IOException, IllegalAccessException {
-    Map<String, Codec<?>> codecs = findCodecs();
+    Map<String, Codec<?>> codecs = CodecFinder.findCodecs();
     assertThat(codecs)
         .containsKeys("Handshake.CODEC", "MessageCodec.INSTANCE", "MetadataRecord.CODEC");
     codecs.forEach(
@@ -68,38 +68,6 @@ class DecoderFuzzTest {
       return codec.decode(input);
     } catch (MalformedDataException expected) {
       return null;
-    }
-  }
-
-  private static Map<String, Codec<?>> findCodecs() throws IOException, IllegalAccessException {
-    Map<String, Codec<?>> codecs = new TreeMap<>();
-    for (ClassPath.ClassInfo info : ClassPath.from(Codec.class.getClassLoader()).getAllClasses()) {
-      if (!info.getName().matches("io\\.verdict\\.(protocol|server)\\..*")) {
-        continue;
-      }
-      for (Field field : info.load().getDeclaredFields()) {
-        if (Modifier.isStatic(field.getModifiers())
-            && field.getType().getSimpleName().endsWith("Codec")) {
-          field.setAccessible(true);
-          addCodecs(info.getSimpleName() + "." + field.getName(), field.get(null), codecs);
-        }
-      }
-    }
-    return codecs;
-  }
-
-  /** Adds a codec, or the one inside a wrapper that prepends a format version. */
-  private static void addCodecs(String name, Object holder, Map<String, Codec<?>> codecs)
-      throws IllegalAccessException {
-    if (holder instanceof Codec<?> codec) {
-      codecs.put(name, codec);
-      return;
-    }
-    for (Field field : holder.getClass().getDeclaredFields()) {
-      if (field.getType() == Codec.class) {
-        field.setAccessible(true);
-        codecs.put(name, (Codec<?>) field.get(holder));
-      }
     }
   }
 }

@@ -23,14 +23,21 @@ record TestCluster(Path directory, LocalCluster processes) implements AutoClosea
 
   static TestCluster startCluster(
       int controllerCount, int brokerCount, Map<String, String> settings) throws IOException {
-    Path directory = Files.createTempDirectory("verdict-test-");
     int basePort =
         FreePorts.reserveRange(LocalCluster.Layout.getPortCount(controllerCount, brokerCount));
-    LocalCluster processes =
-        LocalCluster.createNodes(
-            directory, new LocalCluster.Layout(controllerCount, brokerCount, basePort, settings));
-    processes.startCluster();
-    return new TestCluster(directory, processes);
+    TestCluster cluster = createCluster(controllerCount, brokerCount, basePort, settings);
+    cluster.processes.startCluster();
+    return cluster;
+  }
+
+  /** Writes the nodes' configuration, and starts no process. */
+  static TestCluster createCluster(
+      int controllerCount, int brokerCount, int basePort, Map<String, String> settings)
+      throws IOException {
+    Path directory = Files.createTempDirectory("verdict-test-");
+    LocalCluster.Layout layout =
+        new LocalCluster.Layout(controllerCount, brokerCount, basePort, settings);
+    return new TestCluster(directory, LocalCluster.createNodes(directory, layout));
   }
 
   /** Runs a command line in this JVM. */
