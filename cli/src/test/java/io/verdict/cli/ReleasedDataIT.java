@@ -83,7 +83,8 @@ class ReleasedDataIT {
 
       for (String phase : PHASES) {
         checkRecords(cluster, phase);
-        checkOutcomes(cluster, phase, name -> Handle.parse(handles.getProperty(phase + "." + name)));
+        checkOutcomes(
+            cluster, phase, name -> Handle.parse(handles.getProperty(phase + "." + name)));
         checkGroupOffset(cluster, phase + "-direct", phase, 1);
         checkGroupOffset(cluster, phase + "-transactional", phase, 3);
         checkNewCommits(cluster, phase);
