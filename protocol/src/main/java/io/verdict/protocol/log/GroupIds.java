@@ -23,8 +23,14 @@ public final class GroupIds {
     return groupId >= FIRST_PARTITION;
   }
 
-  /** Returns the index of the event loop that owns {@code groupId} on a node. */
+  /**
+   * Returns the index of the event loop that owns {@code groupId} on a node. Partitions use
+   * Fibonacci hashing: leaders are placed round-robin, so a modulus could give all of them to one
+   * loop.
+   */
   public static int getLoopIndex(int groupId, int loopCount) {
-    return Math.floorMod(groupId, loopCount);
+    return isPartition(groupId)
+        ? (int) (Integer.toUnsignedLong(groupId * 0x9E3779B9) * loopCount >>> Integer.SIZE)
+        : Math.floorMod(groupId, loopCount);
   }
 }

@@ -28,7 +28,8 @@ public interface EventLoop extends Clock, Executor {
 
   /**
    * Opens a connection to the remote event loop that owns {@code groupId}, which is the loop with
-   * index {@code groupId % loopCount}. The handler is never called from within this method.
+   * index {@code GroupIds.getLoopIndex(groupId, loopCount)}. The handler is never called from
+   * within this method.
    */
   Connection connect(Address address, int groupId, ConnectionHandler handler);
 

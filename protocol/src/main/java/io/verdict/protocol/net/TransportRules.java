@@ -36,10 +36,6 @@ public final class TransportRules {
     return sender.node() != null || !(message instanceof Message.NodeOnly);
   }
 
-  public static int getLoopIndex(int groupId, int loopCount) {
-    return Math.floorMod(groupId, loopCount);
-  }
-
   public static void checkMessageSize(Message message, int byteCount) {
     if (byteCount > Network.MAX_MESSAGE_BYTES) {
       throw new InvariantViolation(

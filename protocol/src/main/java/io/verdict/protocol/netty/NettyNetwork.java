@@ -10,13 +10,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Authenticator;
 import java.io.Closeable;
 import java.io.IOException;
@@ -210,7 +210,7 @@ public final class NettyNetwork implements Network {
   }
 
   NettyLoop getLoopOfGroup(int groupId) {
-    return loops.get(TransportRules.getLoopIndex(groupId, loops.size()));
+    return loops.get(GroupIds.getLoopIndex(groupId, loops.size()));
   }
 
   Handshake.Endpoint describeEndpoint(NettyLoop loop) {

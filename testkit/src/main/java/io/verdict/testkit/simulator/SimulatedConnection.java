@@ -2,6 +2,7 @@ package io.verdict.testkit.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
@@ -164,7 +165,7 @@ final class SimulatedConnection implements Connection {
     }
     SimulatedProcess process = listener.process();
     SimulatedLoop remoteLoop =
-        process.getLoop(TransportRules.getLoopIndex(groupId, process.getLoops().size()));
+        process.getLoop(GroupIds.getLoopIndex(groupId, process.getLoops().size()));
     SimulatedConnection accepted = new SimulatedConnection(simulator, remoteLoop, getLocalHost());
     simulator.getNetwork().addConnection(accepted);
     accepted.remoteEnd = this;
