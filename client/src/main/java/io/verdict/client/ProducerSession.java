@@ -68,6 +68,8 @@ final class ProducerSession implements ClusterView.Listener {
       advanceClose();
     } else if (message instanceof CoordinatorMessage.OpenProducerResponse response) {
       epochKeeper.receiveResponse(response);
+    } else if (message instanceof CoordinatorMessage.RelayAdvice advice) {
+      driver.commitRouter.receiveAdvice(advice);
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
       registry.advanceLogTime(logTime.shard(), logTime.logTimeMillis());
     }

@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import java.util.function.Predicate;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -70,6 +71,12 @@ final class RequestTable<K, V> {
     sendRequest(request, loop.getMonotonicNanos());
   }
 
+  /** Adds {@code request} when a first copy of it has been sent on another path. */
+  void addSentRequest(K key, Request<V> request) {
+    requests.put(key, request);
+    resendTimer.recordSend(request, loop.getMonotonicNanos());
+  }
+
   @Nullable Request<V> getRequest(K key) {
     return requests.get(key);
   }
@@ -87,9 +94,13 @@ final class RequestTable<K, V> {
   }
 
   void resendToGroup(int groupId) {
+    resendRequests(request -> request.groupId == groupId);
+  }
+
+  void resendRequests(Predicate<Request<V>> filter) {
     long nowNanos = loop.getMonotonicNanos();
     for (Request<V> request : requests.values()) {
-      if (request.groupId == groupId) {
+      if (filter.test(request)) {
         sendRequest(request, nowNanos);
       }
     }

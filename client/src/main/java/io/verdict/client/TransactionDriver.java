@@ -41,6 +41,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   private final WriteSender writeSender;
   private final OffsetSender offsetSender;
   private final RequestTable<TransactionId, Transaction> decisionRequests;
+  final CommitRouter commitRouter;
 
   /** Flushes in call order, behind one that waits for metadata. */
   private final ArrayDeque<Flush> waitingFlushes = new ArrayDeque<>();
@@ -79,6 +80,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     writeSender = new WriteSender(loop, view, config, this);
     offsetSender = new OffsetSender(loop, view, this);
     decisionRequests = new RequestTable<>(loop, view, config);
+    commitRouter = new CommitRouter(loop, view, decisionRequests);
   }
 
   void addFlush(Flush flush) {
@@ -132,6 +134,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     if (GroupIds.isPartition(groupId)) {
       writeSender.resendToGroup(groupId);
       offsetSender.resendToGroup(groupId);
+      commitRouter.resendRelayedCommits(groupId);
       lastPingNanos = 0;
     } else {
       decisionRequests.resendToGroup(groupId);
@@ -331,10 +334,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     progress.pendingBytes = 0;
     checkDeadlines(transaction, loop.getMonotonicNanos());
     if (progress.commitRequested && transaction.markCommitSent()) {
-      requestDecision(
-          transaction,
-          new CoordinatorMessage.CommitTransaction(
-              transaction.id, progress.getParticipantGroupIds(), transaction.idempotencyKey));
+      commitRouter.sendCommit(transaction);
     }
     completeFlushes(transaction);
   }
@@ -403,13 +403,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   private void requestAbort(Transaction transaction, AbortReason reason) {
     transaction.progress.abortSent = true;
-    requestDecision(
-        transaction,
-        new CoordinatorMessage.AbortTransaction(
-            transaction.id, transaction.progress.getParticipantGroupIds(), reason));
-  }
-
-  private void requestDecision(Transaction transaction, Message request) {
+    Message request = new CoordinatorMessage.AbortTransaction(
+            transaction.id, transaction.progress.getParticipantGroupIds(), reason);
     int groupId = GroupIds.getShardGroupId(transaction.id.shard());
     decisionRequests.addRequest(
         transaction.id, new RequestTable.Request<>(groupId, request, transaction));

@@ -19,6 +19,10 @@ final class TransactionProgress {
 
   int pendingWriteCount;
 
+  /** The partition whose leader relayed the commit request, or -1. */
+  int relayGroupId = -1;
+
+
   /** The buffer memory of the records in {@link #writes}. */
   long pendingBytes;
 

@@ -72,7 +72,7 @@ final class ConnectionPool {
       slotsByNodeId.put(nodeId, slots);
     }
     Slot slot = slots[GroupIds.getLoopIndex(groupId, slots.length)];
-    slot.used = true;
+    slot.hasUnansweredUse = true;
     return slot.open ? slot.connection : slot.getPendingConnection(groupId);
   }
 
@@ -119,7 +119,7 @@ final class ConnectionPool {
     private boolean loopCountKnown;
     private @Nullable Connection connection;
     private boolean open;
-    private boolean used;
+    private boolean hasUnansweredUse;
     private boolean retired;
 
     /** Whether a message was lost or unsent since the connection was last open. */
@@ -174,10 +174,9 @@ final class ConnectionPool {
         if (nowNanos - waitStartNanos > RESPONSE_TIMEOUT_NANOS) {
           fail(connection, "no response for " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
         }
-      } else if ((used || isNode)
+      } else if ((isNode || hasUnansweredUse)
           && nowNanos - connection.getLastReceiveNanos() > PING_AFTER_NANOS) {
-        // A client's idle connections, of which a cluster has tens of thousands, cost nothing.
-        used = false;
+        // A client pings only after an unanswered use, since a cluster has a million connections.
         waitStartNanos = nowNanos;
         connection.send(new Ping());
       }
@@ -246,6 +245,7 @@ final class ConnectionPool {
 
     @Override
     public void onMessage(Connection source, Message message) {
+      hasUnansweredUse = false;
       if (open && !(message instanceof Pong) && !owner.onMessage(nodeId, message)) {
         handler.onMessage(source, message);
       }

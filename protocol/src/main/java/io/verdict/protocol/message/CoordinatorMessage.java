@@ -262,4 +262,27 @@ public sealed interface CoordinatorMessage extends Message {
   @Tag(28)
   record TransactionOwner(long requestId, ErrorCode error, String principal)
       implements CoordinatorMessage {}
+
+  /** A busy shard asks a producer to send its next commits as {@link RelayCommit}. */
+  @Tag(29)
+  record RelayAdvice(int shard, int durationMillis) implements CoordinatorMessage {}
+
+  /** Asks a broker to pass {@code commit} on to the shard's leader, and the answer back. */
+  @Tag(30)
+  record RelayCommit(CommitTransaction commit) implements CoordinatorMessage {}
+
+  /**
+   * Carries a {@link RelayCommit} from the broker to the shard's leader.
+   *
+   * @param requesterId names the connection on which the broker received it
+   * @param clientPrincipal the client that the leader must authorize
+   */
+  @Tag(31)
+  record RelayedCommit(long requesterId, String clientPrincipal, CommitTransaction commit)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** Carries the answer to a {@link RelayedCommit}. */
+  @Tag(32)
+  record RelayedStatus(long requesterId, TransactionStatus status)
+      implements CoordinatorMessage, NodeOnly {}
 }

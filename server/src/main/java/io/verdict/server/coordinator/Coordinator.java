@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.ErrorCode;
@@ -49,6 +50,7 @@ public final class Coordinator {
   private final List<Shard> ownedShards = new ArrayList<>();
   private final @Nullable Shard[] shardsByNumber;
   private final RequestForwarder forwarder;
+  private final BrokerLinks brokers;
 
   /**
    * Opens this loop's shards and registers their message handlers. It is called on the loop.
@@ -68,6 +70,7 @@ public final class Coordinator {
     shardCount = description.shardCount();
     shardsByNumber = new Shard[shardCount];
     forwarder = new RequestForwarder(context);
+    brokers = new BrokerLinks(context);
     for (int number = 0; number < shardCount; number++) {
       int groupId = GroupIds.getShardGroupId(number);
       if (context.ownsGroup(groupId)) {
@@ -77,7 +80,7 @@ public final class Coordinator {
                 groupId,
                 initialVoters,
                 replica ->
-                    new Shard(context, replica, shardCount, store, config, leadershipListener));
+                    new Shard(context, replica, shardCount, store, brokers, config, leadershipListener));
         ownedShards.add(shard);
         shardsByNumber[number] = shard;
       }
@@ -125,6 +128,9 @@ public final class Coordinator {
     dispatcher.register(
         CommitTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        RelayedCommit.class,
+        (relay, message) -> dispatcher.onMessage(brokers.openClientConnection(relay, message), message.commit()));
     dispatcher.register(
         AbortTransaction.class,
         (connection, message) ->

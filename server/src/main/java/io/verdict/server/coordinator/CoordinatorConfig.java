@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param maxOpenProducers the open producer epochs of the whole cluster
  * @param maxPendingRequests the bound of each request queue of a leader
  * @param logRetentionBytes the applied entries kept for lagging replicas and for inspection
+ * @param relayCommitRate the commits per second from which producers commit through brokers; 0
+ *     means always
  */
 public record CoordinatorConfig(
     Duration keyRetention,
@@ -19,7 +21,7 @@ public record CoordinatorConfig(
     Duration producerIdleTimeout,
     int maxOpenProducers,
     int maxPendingRequests,
-    long logRetentionBytes) {
+    long logRetentionBytes, int relayCommitRate) {
   public static final CoordinatorConfig DEFAULT =
       new CoordinatorConfig(
           Duration.ofHours(24),
@@ -27,7 +29,7 @@ public record CoordinatorConfig(
           Duration.ofHours(1),
           100_000,
           200_000,
-          256L << 20);
+          256L << 20, 16_000);
 
   /** Keys are stored 2% longer, in case a leader's monotonic clock runs fast. */
   private static final int DRIFT_MARGIN_DIVISOR = 50;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * resent by their senders, so nothing is stored per request.
  */
 final class RequestForwarder {
+  private static final RelayedConnection.ResponseSender RESPONSE_SENDER =
+      (relay, requesterId, response) -> relay.send(new ForwardedResponse(requesterId, MessageCodec.INSTANCE.encode(response)));
+
   private final LoopContext context;
   private final BiMap<Connection, Long> requesterIds = HashBiMap.create();
   private long nextRequesterId;
@@ -31,7 +34,7 @@ final class RequestForwarder {
         ForwardedRequest.class,
         (connection, request) ->
             dispatcher.onMessage(
-                new RelayedConnection(connection, request.requesterId(), request.clientPrincipal()),
+                new RelayedConnection(connection, request.clientPrincipal(), request.requesterId(), RESPONSE_SENDER),
                 MessageCodec.INSTANCE.decode(request.message())));
     dispatcher.register(ForwardedResponse.class, (connection, response) -> relayResponse(response));
     dispatcher.addCloseListener((connection, reason) -> requesterIds.remove(connection));
@@ -65,42 +68,5 @@ final class RequestForwarder {
     if (requester != null) {
       requester.send(MessageCodec.INSTANCE.decode(response.message()));
     }
-  }
-
-  /** The leader's end of the path to one requester, through the controller at {@code relay}. */
-  private record RelayedConnection(
-      Connection relay, long requesterId, @Nullable String clientPrincipal) implements Connection {
-    @Override
-    public void send(Message message) {
-      relay.send(new ForwardedResponse(requesterId, MessageCodec.INSTANCE.encode(message)));
-    }
-
-    @Override
-    public boolean isOpen() {
-      return relay.isOpen();
-    }
-
-    @Override
-    public boolean isWritable() {
-      return relay.isWritable();
-    }
-
-    /** A client must not acquire the permissions of the node that relays its request. */
-    @Override
-    public Peer getPeer() {
-      Peer peer = relay.getPeer();
-      return clientPrincipal == null
-          ? peer
-          : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount());
-    }
-
-    @Override
-    public long getLastReceiveNanos() {
-      return relay.getLastReceiveNanos();
-    }
-
-    /** Does nothing, because other requesters share the relay's connection. */
-    @Override
-    public void close() {}
   }
 }

@@ -18,6 +18,7 @@ final class Shard implements StateMachine {
   private final LoopContext context;
   private final Replica replica;
   private final ShardStore store;
+  private final BrokerLinks brokers;
   private final CoordinatorConfig config;
   private final Consumer<Replica> leadershipListener;
   private ShardState state;
@@ -28,12 +29,14 @@ final class Shard implements StateMachine {
       Replica replica,
       int shardCount,
       ShardStore store,
+      BrokerLinks brokers,
       CoordinatorConfig config,
       Consumer<Replica> leadershipListener) {
     this.leadershipListener = leadershipListener;
     this.context = context;
     this.replica = replica;
     this.store = store;
+    this.brokers = brokers;
     this.config = config;
     this.state =
         new ShardState(GroupIds.getShard(replica.getGroupId()), shardCount, store, new byte[0]);
@@ -118,7 +121,7 @@ final class Shard implements StateMachine {
   @Override
   public void onLeadershipGained() {
     onLeadershipLost();
-    leader = ShardLeader.startTerm(context, replica, state, store, config);
+    leader = ShardLeader.startTerm(context, replica, state, store, brokers, config);
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);
   }

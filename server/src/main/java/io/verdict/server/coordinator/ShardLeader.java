@@ -19,12 +19,13 @@ record ShardLeader(
       Replica replica,
       ShardState state,
       ShardStore store,
+      BrokerLinks brokers,
       CoordinatorConfig config) {
     LeaderLog log = new LeaderLog(replica, context.loop(), config, state.getLogTimeMillis());
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     TransactionManager transactions =
-        new TransactionManager(state, store, log, keys, context, config);
+        new TransactionManager(state, store, log, keys, brokers, context, config);
     return new ShardLeader(
         log,
         transactions,

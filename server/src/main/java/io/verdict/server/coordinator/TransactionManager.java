@@ -38,7 +38,8 @@ final class TransactionManager {
   private final ShardStore store;
   private final LeaderLog log;
   private final KeyManager keys;
-  private final ClusterView cluster;
+  private final BrokerLinks brokers;
+  private final RelayAdvisor relayAdvisor;
   private final Authorizer authorizer;
   private final Clock clock;
   private final LoopMetrics metrics;
@@ -91,13 +92,15 @@ final class TransactionManager {
       ShardStore store,
       LeaderLog log,
       KeyManager keys,
+      BrokerLinks brokers,
       LoopContext context,
       CoordinatorConfig config) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.keys = keys;
-    this.cluster = context.cluster();
+    this.brokers = brokers;
+    this.relayAdvisor = new RelayAdvisor(context, state.getShard(), config);
     this.authorizer = context.authorizer();
     this.clock = context.loop();
     this.metrics = context.metrics();
@@ -188,6 +191,7 @@ final class TransactionManager {
 
   /** Aborts the transactions whose commit has waited too long for an inquiry. */
   void onTick() {
+    relayAdvisor.onTick();
     tickCount++;
     while (!deferredCommits.isEmpty()) {
       DeferredCommit oldest = deferredCommits.values().iterator().next();
@@ -327,6 +331,7 @@ final class TransactionManager {
     pendingDecisions.remove(id);
     if (pending.request.commit()) {
       pendingCommitCount--;
+      relayAdvisor.onCommit(pending.request.requester().connection());
     }
     AbortReason abortReason = decision.abortReason();
     if (abortReason == null) {
@@ -392,13 +397,9 @@ final class TransactionManager {
     request.requester().sendUndecided(request.id(), error, state.getLogTimeMillis());
   }
 
-  /** A push may be dropped, because a partition inquires about whatever stays open. */
   private void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {
     for (int groupId : participantGroupIds) {
-      Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-      if (connection != null && connection.isWritable()) {
-        connection.send(new PushOutcome(groupId, id, decision.isCommitted()));
-      }
+      brokers.pushOutcome(new PushOutcome(groupId, id, decision.isCommitted()));
     }
   }
 }

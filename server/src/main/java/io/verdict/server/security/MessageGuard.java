@@ -1,5 +1,6 @@
 package io.verdict.server.security;
 
+import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
 import static io.verdict.protocol.security.Operation.ALTER;
 import static io.verdict.protocol.security.Operation.ALTER_CONFIGS;
 import static io.verdict.protocol.security.Operation.CREATE;
@@ -87,6 +88,8 @@ public final class MessageGuard {
         CloseProducer.class,
         AbortTransaction.class,
         GetTransactionStatus.class);
+    // The shard authorizes the commit.
+    allowAuthenticated(RelayCommit.class);
     // The group coordinator checks the group, each topic and the producer epoch.
     allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.

@@ -1,0 +1,81 @@
+package io.verdict.server.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
+import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PacedSender;
+import io.verdict.protocol.net.Clock;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sends outcomes and the answers to relayed commits to the brokers, in shared packets. */
+final class BrokerLinks {
+  /** A connection that has been silent for longer may have failed without being closed. */
+  private static final long MAX_RELAY_SILENCE_NANOS = 100_000_000;
+
+  private final ClusterView cluster;
+  private final Clock clock;
+  private final PacedSender sender;
+  private final RelayedConnection.ResponseSender responseSender = this::sendStatus;
+
+  /** By node id and loop index, the connections on which brokers have relayed commits. */
+  private final Int2ObjectHashMap<@Nullable Connection[]> relaysByNodeId =
+      new Int2ObjectHashMap<>();
+
+  BrokerLinks(LoopContext context) {
+    cluster = context.cluster();
+    clock = context.loop();
+    sender =
+        new PacedSender(
+            context.loop(), connectionCount -> connectionCount * PacedSender.PACKET_INTERVAL_NANOS);
+  }
+
+  /** A push may be dropped, because a partition inquires about whatever stays open. */
+  void pushOutcome(PushOutcome push) {
+    int nodeId = cluster.getLeaderId(push.groupId());
+    Connection connection = findRelay(nodeId, push.groupId());
+    if (connection == null) {
+      connection = cluster.getConnection(nodeId, push.groupId());
+    }
+    if (connection != null && connection.isWritable()) {
+      sender.sendMessage(connection, push);
+    }
+  }
+
+  /** Returns the path to the client whose {@code request} arrived on {@code relay}. */
+  Connection openClientConnection(Connection relay, RelayedCommit request) {
+    Peer peer = relay.getPeer();
+    int nodeId = requireNonNull(peer.node()).nodeId();
+    @Nullable Connection[] relays = relaysByNodeId.get(nodeId);
+    if (relays == null || relays.length != peer.loopCount()) {
+      relays = new Connection[peer.loopCount()];
+      relaysByNodeId.put(nodeId, relays);
+    }
+    relays[peer.loopIndex()] = relay;
+    return new RelayedConnection(relay, request.clientPrincipal(), request.requesterId(), responseSender);
+  }
+
+  private void sendStatus(Connection relay, long requesterId, Message message) {
+    sender.sendMessage(relay, new RelayedStatus(requesterId, (TransactionStatus) message));
+  }
+
+  private @Nullable Connection findRelay(int nodeId, int groupId) {
+    @Nullable Connection[] relays = relaysByNodeId.get(nodeId);
+    Connection relay =
+        relays == null ? null : relays[GroupIds.getLoopIndex(groupId, relays.length)];
+    boolean isUsable =
+        relay != null
+            && relay.isOpen()
+            && clock.getActiveNanos() - relay.getLastReceiveNanos() < MAX_RELAY_SILENCE_NANOS;
+    return isUsable ? relay : null;
+  }
+}
