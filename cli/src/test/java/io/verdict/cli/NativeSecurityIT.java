@@ -208,6 +208,11 @@ class NativeSecurityIT {
                         new Write(groupId, id, 1, 1, 1_000, batch), WriteResponse.class)
                     .error())
             .isEqualTo(NOT_AUTHORIZED);
+        Message relayed =
+            new CoordinatorMessage.RelayCommit(new CommitTransaction(id, new int[0], null));
+        assertThat(
+                broker.exchangeRequest(relayed, CoordinatorMessage.TransactionStatus.class).error())
+            .isEqualTo(NOT_AUTHORIZED);
       }
       assertThat(producer.commitTransaction(transaction)).isInstanceOf(Committed.class);
     }

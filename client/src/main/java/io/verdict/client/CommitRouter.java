@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
@@ -8,6 +7,7 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayAdvice;
 import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.TransactionId;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -23,7 +23,8 @@ final class CommitRouter {
   private final RequestTable<TransactionId, Transaction> requests;
   private final Long2LongHashMap adviceDeadlinesByShard = new Long2LongHashMap(NO_ADVICE);
 
-  CommitRouter(EventLoop loop, ClusterView view, RequestTable<TransactionId, Transaction> requests) {
+  CommitRouter(
+      EventLoop loop, ClusterView view, RequestTable<TransactionId, Transaction> requests) {
     this.loop = loop;
     this.view = view;
     this.requests = requests;

@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import java.util.function.Predicate;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -12,6 +11,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -403,7 +403,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   private void requestAbort(Transaction transaction, AbortReason reason) {
     transaction.progress.abortSent = true;
-    Message request = new CoordinatorMessage.AbortTransaction(
+    Message request =
+        new CoordinatorMessage.AbortTransaction(
             transaction.id, transaction.progress.getParticipantGroupIds(), reason);
     int groupId = GroupIds.getShardGroupId(transaction.id.shard());
     decisionRequests.addRequest(

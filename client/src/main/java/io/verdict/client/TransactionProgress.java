@@ -22,7 +22,6 @@ final class TransactionProgress {
   /** The partition whose leader relayed the commit request, or -1. */
   int relayGroupId = -1;
 
-
   /** The buffer memory of the records in {@link #writes}. */
   long pendingBytes;
 

@@ -9,11 +9,11 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.PacedSender;
-import io.verdict.protocol.net.Clock;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,8 @@ final class BrokerLinks {
       relaysByNodeId.put(nodeId, relays);
     }
     relays[peer.loopIndex()] = relay;
-    return new RelayedConnection(relay, request.clientPrincipal(), request.requesterId(), responseSender);
+    return new RelayedConnection(
+        relay, request.clientPrincipal(), request.requesterId(), responseSender);
   }
 
   private void sendStatus(Connection relay, long requesterId, Message message) {

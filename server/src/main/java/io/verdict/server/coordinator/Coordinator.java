@@ -1,6 +1,5 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.ErrorCode;
@@ -25,6 +24,7 @@ import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
+import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
@@ -80,7 +80,8 @@ public final class Coordinator {
                 groupId,
                 initialVoters,
                 replica ->
-                    new Shard(context, replica, shardCount, store, brokers, config, leadershipListener));
+                    new Shard(
+                        context, replica, shardCount, store, brokers, config, leadershipListener));
         ownedShards.add(shard);
         shardsByNumber[number] = shard;
       }
@@ -130,7 +131,8 @@ public final class Coordinator {
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         RelayedCommit.class,
-        (relay, message) -> dispatcher.onMessage(brokers.openClientConnection(relay, message), message.commit()));
+        (relay, message) ->
+            dispatcher.onMessage(brokers.openClientConnection(relay, message), message.commit()));
     dispatcher.register(
         AbortTransaction.class,
         (connection, message) ->

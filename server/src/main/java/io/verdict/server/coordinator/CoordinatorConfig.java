@@ -21,7 +21,8 @@ public record CoordinatorConfig(
     Duration producerIdleTimeout,
     int maxOpenProducers,
     int maxPendingRequests,
-    long logRetentionBytes, int relayCommitRate) {
+    long logRetentionBytes,
+    int relayCommitRate) {
   public static final CoordinatorConfig DEFAULT =
       new CoordinatorConfig(
           Duration.ofHours(24),
@@ -29,7 +30,8 @@ public record CoordinatorConfig(
           Duration.ofHours(1),
           100_000,
           200_000,
-          256L << 20, 16_000);
+          256L << 20,
+          16_000);
 
   /** Keys are stored 2% longer, in case a leader's monotonic clock runs fast. */
   private static final int DRIFT_MARGIN_DIVISOR = 50;

@@ -45,7 +45,9 @@ final class RelayAdvisor {
   void onTick() {
     long elapsedNanos = clock.getMonotonicNanos() - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      isBusy = thresholdRate == 0 || (commitCount * 1e9 / elapsedNanos >= thresholdRate && hasEnoughBrokers());
+      isBusy =
+          thresholdRate == 0
+              || (commitCount * 1e9 / elapsedNanos >= thresholdRate && hasEnoughBrokers());
       windowStartNanos += elapsedNanos;
       commitCount = 0;
     }
@@ -54,6 +56,7 @@ final class RelayAdvisor {
   private boolean hasEnoughBrokers() {
     ClusterDescription description = cluster.getDescription();
     return description != null
-        && cluster.getMetadata().getBrokers().size() >= MIN_BROKERS_PER_CONTROLLER * description.controllers().size();
+        && cluster.getMetadata().getBrokers().size()
+            >= MIN_BROKERS_PER_CONTROLLER * description.controllers().size();
   }
 }

@@ -3,7 +3,6 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientPrincipal null if the requester is a node
  */
-record RelayedConnection(Connection relay, @Nullable String clientPrincipal, long requesterId, ResponseSender sender) implements Connection {
+record RelayedConnection(
+    Connection relay, @Nullable String clientPrincipal, long requesterId, ResponseSender sender)
+    implements Connection {
   /** Wraps a response for the relay. One instance serves all requests, so that paths are equal. */
   interface ResponseSender {
     void sendResponse(Connection relay, long requesterId, Message response);
@@ -22,31 +23,31 @@ record RelayedConnection(Connection relay, @Nullable String clientPrincipal, lon
     sender.sendResponse(relay, requesterId, message);
   }
 
-    @Override
-    public boolean isOpen() {
-      return relay.isOpen();
-    }
+  @Override
+  public boolean isOpen() {
+    return relay.isOpen();
+  }
 
-    @Override
-    public boolean isWritable() {
-      return relay.isWritable();
-    }
+  @Override
+  public boolean isWritable() {
+    return relay.isWritable();
+  }
 
-    /** A client must not acquire the permissions of the node that relays its request. */
-    @Override
-    public Peer getPeer() {
-      Peer peer = relay.getPeer();
-      return clientPrincipal == null
-          ? peer
-          : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount());
-    }
+  /** A client must not acquire the permissions of the node that relays its request. */
+  @Override
+  public Peer getPeer() {
+    Peer peer = relay.getPeer();
+    return clientPrincipal == null
+        ? peer
+        : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount());
+  }
 
-    @Override
-    public long getLastReceiveNanos() {
-      return relay.getLastReceiveNanos();
-    }
+  @Override
+  public long getLastReceiveNanos() {
+    return relay.getLastReceiveNanos();
+  }
 
-    /** Does nothing, because other requesters share the relay's connection. */
-    @Override
-    public void close() {}
+  /** Does nothing, because other requesters share the relay's connection. */
+  @Override
+  public void close() {}
 }

@@ -12,7 +12,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Relays resolutions and inquiries between a shard's leader and requesters that reach only other
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestForwarder {
   private static final RelayedConnection.ResponseSender RESPONSE_SENDER =
-      (relay, requesterId, response) -> relay.send(new ForwardedResponse(requesterId, MessageCodec.INSTANCE.encode(response)));
+      (relay, requesterId, response) ->
+          relay.send(new ForwardedResponse(requesterId, MessageCodec.INSTANCE.encode(response)));
 
   private final LoopContext context;
   private final BiMap<Connection, Long> requesterIds = HashBiMap.create();
@@ -34,7 +34,8 @@ final class RequestForwarder {
         ForwardedRequest.class,
         (connection, request) ->
             dispatcher.onMessage(
-                new RelayedConnection(connection, request.clientPrincipal(), request.requesterId(), RESPONSE_SENDER),
+                new RelayedConnection(
+                    connection, request.clientPrincipal(), request.requesterId(), RESPONSE_SENDER),
                 MessageCodec.INSTANCE.decode(request.message())));
     dispatcher.register(ForwardedResponse.class, (connection, response) -> relayResponse(response));
     dispatcher.addCloseListener((connection, reason) -> requesterIds.remove(connection));

@@ -1,7 +1,6 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;

@@ -39,6 +39,7 @@ class MessageGuardTest {
             "ProducerDescriptions",
             "ProtocolError",
             "RecoveryReport",
+            "RelayAdvice",
             "TransactionOwner",
             "TransactionStatus",
             "WriteOffsetsResponse",

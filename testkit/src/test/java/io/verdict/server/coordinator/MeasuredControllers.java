@@ -123,7 +123,8 @@ final class MeasuredControllers implements AutoCloseable {
                 coordinator.producerIdleTimeout(),
                 coordinator.maxOpenProducers(),
                 coordinator.maxPendingRequests(),
-                1 << 20, coordinator.relayCommitRate()),
+                1 << 20,
+                coordinator.relayCommitRate()),
             defaults.broker());
     Node node =
         Node.startNode(

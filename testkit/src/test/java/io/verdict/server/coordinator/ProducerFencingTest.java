@@ -203,7 +203,8 @@ class ProducerFencingTest extends CoordinatorFixture {
   void producerLimitRefusesNewProducersButNotReplacements() {
     startCluster(
         StorageConfig.TINY,
-        new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20, 16_000));
+        new CoordinatorConfig(
+            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20, 16_000));
 
     assertThat(cluster.runCall(client, caller -> caller.openProducer("checkout-2")).error())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
