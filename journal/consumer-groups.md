@@ -98,4 +98,9 @@ groups with 45 s sessions; it lost nothing, but a reader waited for 84 s.
   during a rebalance. It now waits for the group's committed offsets.
 - Random requests found two exceptions inside the library, which Kafka too answers with
   `UNKNOWN_SERVER_ERROR`. One can reach a correct client: a KIP-848 member joins a classic group
-  that has never completed a rebalance. It is not worked around.
+  that has never completed a rebalance. It now gets
+  `COORDINATOR_LOAD_IN_PROGRESS` while the classic group collects its members, and retries.
+- kafkajs and `read_uncommitted` librdkafka do not ask for stable offsets, so after a rebalance they
+  could get the offset before a committed transaction and repeat its input. Treating every request
+  as stable would starve lag monitors on a busy group, which nearly always has a pending
+  transaction. Such a request instead waits for the transactions that were pending when it arrived.

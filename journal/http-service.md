@@ -26,3 +26,9 @@ A chart of one node's histogram would be empty on a broker, and on a controller 
 ## Local ports
 
 The controllers' HTTP ports follow the nodes' ports, which is where a broker added later would have listened. Added brokers now skip them.
+
+## Bug: a committed key was reported as closed
+
+A body or query that was not UTF-8 was decoded with replacement characters. Resolving `café` from a
+Latin-1 client therefore closed another key, and answered `CLOSED` for an order that had committed.
+Such a request now gets status 400.

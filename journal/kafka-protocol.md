@@ -36,7 +36,23 @@ V1 is refused at FindCoordinator where possible, because that response has a mes
 
 In a run of 600 stock producers on an overloaded machine, one checkout of 135,894 never returned. None of its records was delivered, and no partition was held back. There was no thread dump, but the client's source explains all three observations. `Sender` evaluates `accumulator.hasIncomplete()` before it takes the lock in `nextRequest`. If it is descheduled in between, the application can send and commit, and EndTxn leaves before the records. Verdict committed the empty transaction, `commitTransaction` returned normally, and the records stayed in the client.
 
-The wrong assumption was that EndTxn follows all batches. The client never ends an empty transaction, so the shard now defers such a commit until a partition has inquired, and aborts it after 3 s. A partition inquires before it acknowledges the write, so the wait is normally zero. The same race after some records were acknowledged cannot be detected by any broker; `flush()` before the commit prevents both.
+The wrong assumption was that EndTxn follows all batches. The client never ends an empty transaction, so the shard now defers such a commit until a partition has inquired, and aborts it after 3 s. A partition inquires before it acknowledges the write, so the wait is normally zero.
+
+### Bug: a partial commit, and an aborted record that was delivered
+
+The same race after some records were acknowledged was first answered with a note in the manual: call `flush()`. `KafkaEndTxnRaceIT` pauses the real client's sender thread between its two checks. A commit returned with one of two records, and a record of an aborted transaction was committed by the next one. Nothing in the race depends on the broker, so by the client's source Apache Kafka has it too.
+
+| Option | |
+|---|---|
+| Detect it | Impossible. "Send A, commit" and "send A, send B, commit with the race" are the same bytes, and the window needs only microseconds |
+| Guess from the time between the last acknowledgement and EndTxn | Misses `send(a).get(); send(b); commit()`, where the sender has just woken the application |
+| **Fail the first EndTxn with `CONCURRENT_TRANSACTIONS` (chosen)** | The retry is dequeued in a later iteration, whose check for batches follows the application's call |
+
+The price is a round trip without a disk write, and the client's sleep of `retry.backoff.ms`. Every path that requeues a request sets that sleep, so no response avoids it. With the default of 100 ms a producer commits fewer than 10 times a second; the manual says to set 1 ms. `COORDINATOR_NOT_AVAILABLE` is delayed by 100 ms so that such producers do not flood a cluster without a quorum. `kafka.end.txn.retry=false` is the old behaviour, for producers that flush.
+
+## Bug: one request stalled a broker
+
+Element counts were checked after decoding. Kafka's parsers put some arrays into hash tables with linear probing, and growing such a table takes cubic time if the keys are equal: a Produce request with 1,000 equal topics decodes in 0.7 s, one with 2,100 in 6.7 s, and one with 10,000 (30 KB) had not finished after 100 s. The first guess was quadratic time, for which a limit of 10,000 would have done. Responses use the same tables, so repeating an unknown topic in Metadata had the same effect. `RequestReader` now counts elements while the parsers run, which also replaced about twenty checks in the handlers. A request at the limit can still stall one event loop for a second or two.
 
 ## Measurements
 

@@ -57,3 +57,9 @@ I expected CPU per transaction to be independent of other jobs. It is not: it te
 ## Compatibility
 
 librdkafka 2.14.1 logs in by SCRAM. kcat with librdkafka 2.0.2 does not, and works with a certificate. That matches confluentinc/librdkafka pull request 4895: older versions repeat the client nonce, which Kafka's SCRAM server rejects.
+
+## Deleted users
+
+A deleted user's connections stayed open with all its ACLs, which the manual mentioned and Kafka also
+does. Each SCRAM connection now checks every 2 s that its user exists. A password change closes
+nothing, because clients would fail until they had the new one.

@@ -59,7 +59,7 @@ final class UserCommand {
 
   @Command(
       name = "delete",
-      description = "Delete a user's passwords. Its ACLs and open connections remain.")
+      description = "Delete a user's passwords and close its connections. Its ACLs remain.")
   void deleteUser(
       @Parameters(paramLabel = "NAME") String name,
       @Mixin ClientOptions client,

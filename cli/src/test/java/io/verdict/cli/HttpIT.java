@@ -149,6 +149,17 @@ class HttpIT {
     assertThat(controller.lookupKey("intact").getField("outcome")).isEqualTo("NOT_FOUND");
   }
 
+  /** Replacing the invalid byte would name another key, and report this one as closed. */
+  @Test
+  void rejectsAKeyThatIsNotUtf8() throws Exception {
+    assertThat(producer.commitRecords("café", ORDER)).isInstanceOf(Committed.class);
+    byte[] body = "{\"key\": \"café\"}".getBytes(StandardCharsets.ISO_8859_1);
+
+    assertThat(controller.postResolve("application/json", body).statusCode()).isEqualTo(400);
+    assertThat(controller.getPath("/v1/lookup?key=caf%E9").statusCode()).isEqualTo(400);
+    assertThat(controller.lookupKey("café").getField("outcome")).isEqualTo("COMMITTED");
+  }
+
   @Test
   void countsOutcomesAndOpenTransactions() throws Exception {
     Map<String, Double> before = readMetrics(controller);

@@ -52,10 +52,14 @@ record HttpProbe(HttpClient client, String url, List<String> headers) {
   }
 
   Reply postResolve(String contentType, String body) throws Exception {
+    return postResolve(contentType, body.getBytes(StandardCharsets.UTF_8));
+  }
+
+  Reply postResolve(String contentType, byte[] body) throws Exception {
     return sendRequest(
         HttpRequest.newBuilder(URI.create(url + "/v1/resolve"))
             .header("Content-Type", contentType)
-            .POST(HttpRequest.BodyPublishers.ofString(body)));
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
   }
 
   private Reply sendRequest(HttpRequest.Builder request) throws Exception {

@@ -13,7 +13,9 @@ import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -50,6 +53,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -283,6 +288,35 @@ class KafkaProtocolIT {
     broker.checkRunning();
   }
 
+  /** Kafka's parser would take minutes for these 30 KB. */
+  @Test
+  void refusesExcessTopicsBeforeDecodingThem() throws IOException {
+    int topicCount = 10_000;
+    ByteBuffer frame = ByteBuffer.allocate(1 << 16).putInt(0);
+    frame.putShort(ApiKeys.PRODUCE.id).putShort((short) 12).putInt(0).put(new byte[3]);
+    frame.put((byte) 0).putShort((short) -1).putInt(0); // transactionalId, acks, timeoutMs.
+    ByteUtils.writeUnsignedVarint(topicCount + 1, frame);
+    for (int index = 0; index < topicCount; index++) {
+      frame.put(new byte[] {1, 1, 0}); // An empty name, no partitions and no tagged fields.
+    }
+    frame.put((byte) 0);
+    client.sendBytes(Utils.toArray(frame.putInt(0, frame.position() - Integer.BYTES).flip()));
+
+    assertThat(client.readUntilClosed()).isEmpty();
+    broker.checkRunning();
+  }
+
+  @Test
+  void answersMetadataThatRepeatsAnUnknownTopic() throws IOException {
+    MetadataRequestTopic topic = new MetadataRequestTopic().setName("absent");
+    MetadataRequestData request =
+        new MetadataRequestData().setTopics(Collections.nCopies(10_000, topic));
+
+    assertThat(client.exchangeRequest(request, 12, MetadataResponseData.class).topics())
+        .extracting(result -> Errors.forCode(result.errorCode()))
+        .containsExactly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
   @Test
   void survivesMutatedRequestsOfEveryApi() throws IOException {
     createTopic("mutated", 2);
@@ -443,7 +477,10 @@ class KafkaProtocolIT {
 
   private EndTxnResponseData endTransaction(
       String transactionalId, long producerId, int epoch, boolean commit) throws IOException {
-    return client.exchangeRequest(
-        createEnd(transactionalId, producerId, epoch, commit), 5, EndTxnResponseData.class);
+    EndTxnRequestData request = createEnd(transactionalId, producerId, epoch, commit);
+    EndTxnResponseData response = client.exchangeRequest(request, 5, EndTxnResponseData.class);
+    return response.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code()
+        ? client.exchangeRequest(request, 5, EndTxnResponseData.class)
+        : response;
   }
 }

@@ -169,6 +169,32 @@ class KafkaSecurityIT {
   }
 
   @Test
+  void closesTheConnectionsOfADeletedUser() throws IOException {
+    Map<String, Object> user =
+        secure.createUser("deleted", "--operation describe --topic orders --key *");
+    user.put("default.api.timeout.ms", 3_000);
+
+    try (var consumer = clients.openConsumer(user);
+        VerdictAdmin admin = VerdictAdmin.open(user)) {
+      assertThat(consumer.listTopics()).containsOnlyKeys("orders");
+      assertThat(admin.lookupKey("order").winner()).isNull();
+
+      secure.runAdminCommand("user delete deleted");
+
+      await()
+          .atMost(StockClients.TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(
+              () -> {
+                assertThatThrownBy(consumer::listTopics)
+                    .isInstanceOf(SaslAuthenticationException.class);
+                assertThatThrownBy(() -> admin.lookupKey("order"))
+                    .hasMessageContaining("Authentication failed");
+              });
+    }
+  }
+
+  @Test
   void deniesWhatNoAclAllows() throws IOException {
     Map<String, Object> limited =
         secure.createUser(

@@ -175,6 +175,10 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       rejectChannel(context.channel(), limits.describeConnectionLimit());
       return;
     }
+    if (scram != null) {
+      EventLoop.Timer userTimer = scram.watchUser(loop, context.channel()::close);
+      context.channel().closeFuture().addListener(closed -> userTimer.cancel());
+    }
     context.channel().config().setAutoRead(false);
     context.pipeline().remove(this);
     moveChannel(context.channel(), hello, peer);

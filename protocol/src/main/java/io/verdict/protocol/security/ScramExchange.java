@@ -1,7 +1,9 @@
 package io.verdict.protocol.security;
 
+import io.verdict.protocol.net.EventLoop;
 import java.security.NoSuchAlgorithmException;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.NameCallback;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class ScramExchange {
   /** Kafka's parser recurses once per character, so a longer token could overflow the stack. */
   private static final int MAX_TOKEN_BYTES = 512;
+
+  private static final long USER_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ScramSaslServer server;
   private final String mechanism;
@@ -57,6 +61,23 @@ public final class ScramExchange {
   /** Returns null until the client has proved that it knows the password. */
   public @Nullable String getPrincipal() {
     return server.isComplete() ? Acl.PRINCIPAL_PREFIX + userName : null;
+  }
+
+  /**
+   * Runs {@code onDeletion} repeatedly once the authenticated user no longer exists, until the
+   * result is cancelled. A change of password has no effect, so that it can be rolled out.
+   *
+   * @param loop the loop that started this exchange
+   */
+  public EventLoop.Timer watchUser(EventLoop loop, Runnable onDeletion) {
+    ScramUser user = new ScramUser(userName, mechanism);
+    return loop.scheduleRepeating(
+        USER_CHECK_INTERVAL_NANOS,
+        () -> {
+          if (verifiers.apply(user) == null) {
+            onDeletion.run();
+          }
+        });
   }
 
   private void answerCallbacks(Callback[] callbacks) throws UnsupportedCallbackException {

@@ -3,7 +3,6 @@ package io.verdict.server.group;
 import com.google.common.net.InetAddresses;
 import io.verdict.server.kafka.KafkaRequest;
 import java.net.InetAddress;
-import java.util.Objects;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
@@ -16,7 +15,7 @@ record ClientContext(
   static ClientContext fromRequest(KafkaRequest request) {
     return new ClientContext(
         request.getConnection().getPrincipal(),
-        Objects.requireNonNullElse(request.getHeader().clientId(), ""),
+        request.getHeader().clientId(),
         request.getConnection().getClientHost(),
         request.getHeader().apiKey().id,
         request.getVersion());

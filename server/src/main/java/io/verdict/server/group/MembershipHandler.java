@@ -24,6 +24,9 @@ import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one membership request of the classic protocol or of KIP-848. */
@@ -171,7 +174,28 @@ final class MembershipHandler {
           reply,
           (coordinator, result) ->
               coordinator.executeWrite(
-                  groups -> groups.consumerGroupHeartbeat(client, data), result));
+                  groups -> {
+                    if (data.memberEpoch() == 0) {
+                      checkConvertible(groups, data.groupId());
+                    }
+                    return groups.consumerGroupHeartbeat(client, data);
+                  },
+                  result));
+    }
+  }
+
+  /**
+   * Makes a KIP-848 member retry while a classic group collects its members. Converting the group
+   * needs the protocol that they will select, and fails without it.
+   */
+  private void checkConvertible(GroupCoordinatorShard groups, String consumerGroupId) {
+    String state =
+        groups
+            .describeGroups(client, List.of(consumerGroupId), SnapshotRegistry.LATEST_EPOCH)
+            .get(0)
+            .groupState();
+    if (state.equals(ClassicGroupState.PREPARING_REBALANCE.toString())) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("The classic group is rebalancing");
     }
   }
 

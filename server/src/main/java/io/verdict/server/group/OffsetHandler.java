@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -44,8 +45,6 @@ final class OffsetHandler {
   }
 
   void commitOffsets(OffsetCommitRequestData data) {
-    RequestValidator.checkElementCount(
-        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     Errors refusal = validator.checkGroup(Operation.READ, data.groupId());
     OffsetCommitResponse.Builder response =
         OffsetCommitResponse.newBuilder(OffsetCommitResponse.useTopicIds(request.getVersion()));
@@ -91,8 +90,6 @@ final class OffsetHandler {
         version >= OffsetFetchRequest.BATCH_MIN_VERSION
             ? data.groups()
             : List.of(convertToGroup(data));
-    RequestValidator.checkElementCount(
-        groups.stream().mapToLong(OffsetHandler::countPartitions).sum());
     ResponseCollector<OffsetFetchResponseGroup> collector =
         new ResponseCollector<>(
             groups.size(),
@@ -125,12 +122,6 @@ final class OffsetHandler {
                   .setPartitionIndexes(topic.partitionIndexes()));
     }
     return group;
-  }
-
-  private static long countPartitions(OffsetFetchRequestGroup group) {
-    return group.topics() == null
-        ? 0
-        : group.topics().stream().mapToLong(topic -> topic.partitionIndexes().size()).sum();
   }
 
   private void fetchGroupOffsets(
@@ -190,11 +181,17 @@ final class OffsetHandler {
   }
 
   void deleteOffsets(OffsetDeleteRequestData data) {
-    RequestValidator.checkElementCount(
-        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     Errors refusal = validator.checkGroup(Operation.DELETE, data.groupId());
     OffsetDeleteResponse.Builder response = new OffsetDeleteResponse.Builder();
+    Set<TopicPartition> seenPartitions = new HashSet<>();
     for (OffsetDeleteRequestTopic requested : data.topics()) {
+      // The response is a hash table, in which equal partitions would take cubic time.
+      requested
+          .partitions()
+          .removeIf(
+              partition ->
+                  !seenPartitions.add(
+                      new TopicPartition(requested.name(), partition.partitionIndex())));
       Topic topic = validator.resolveTopic(Operation.READ, requested.name(), Uuid.ZERO_UUID);
       requested
           .partitions()

@@ -48,6 +48,11 @@ final class PartitionCoordinator {
 
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The wait is short, because a connection's heartbeats queue behind its OffsetFetch. */
+  private static final int MAX_OUTCOME_POLL_COUNT = 100;
+
+  private static final long OUTCOME_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final LoopContext context;
   private final Partition partition;
   private final int leaderEpoch;
@@ -221,20 +226,50 @@ final class PartitionCoordinator {
         .getReplica()
         .confirmLeadership(
             isLeader -> {
-              if (isLeader) {
-                executeRead(state -> readOffsets(request, requireStable), reply);
-              } else {
+              if (!isLeader) {
                 reply.sendError(Errors.NOT_COORDINATOR);
+              } else if (requireStable) {
+                executeRead(state -> readStableOffsets(request), reply);
+              } else {
+                fetchOffsetsAfter(
+                    transactions.listTransactions(request.groupId()),
+                    MAX_OUTCOME_POLL_COUNT,
+                    request,
+                    reply);
               }
             });
   }
 
-  /** The state machine reports pending offsets as unstable unless it reads from a snapshot. */
-  private OffsetFetchResponseGroup readOffsets(
-      OffsetFetchRequestGroup request, boolean requireStable) {
-    if (requireStable) {
-      return groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
+  /**
+   * Serves a client that does not ask for stable offsets. A consumer would repeat the input of a
+   * committed transaction if it got the offset before it, so the transactions that were pending at
+   * the request are awaited. Later ones are not, which lets tools describe a busy group.
+   */
+  private void fetchOffsetsAfter(
+      List<TransactionId> earlierTransactions,
+      int remainingPollCount,
+      OffsetFetchRequestGroup request,
+      Reply<OffsetFetchResponseGroup> reply) {
+    if (earlierTransactions.stream().noneMatch(transactions::isPending)) {
+      executeRead(state -> readCommittedOffsets(request), reply);
+    } else if (remainingPollCount == 0 || isClosed) {
+      executeRead(state -> readStableOffsets(request), reply);
+    } else {
+      context
+          .loop()
+          .schedule(
+              OUTCOME_POLL_NANOS,
+              () -> fetchOffsetsAfter(earlierTransactions, remainingPollCount - 1, request, reply));
     }
+  }
+
+  /** Reports a partition with a pending offset as UNSTABLE_OFFSET_COMMIT, which is retriable. */
+  private OffsetFetchResponseGroup readStableOffsets(OffsetFetchRequestGroup request) {
+    return groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
+  }
+
+  /** The state machine ignores pending offsets when it reads from a snapshot. */
+  private OffsetFetchResponseGroup readCommittedOffsets(OffsetFetchRequestGroup request) {
     long epoch = ++lastSnapshotEpoch;
     snapshots.idempotentCreateSnapshot(epoch);
     try {

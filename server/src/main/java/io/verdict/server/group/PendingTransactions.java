@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 
 /**
@@ -94,7 +95,7 @@ final class PendingTransactions {
         error -> {
           if (isClosed) {
             waiter.accept(Errors.NOT_COORDINATOR);
-          } else if (error != ErrorCode.NONE || transactions.containsKey(id)) {
+          } else if (error != ErrorCode.NONE || isPending(id)) {
             waiter.accept(convertError(error));
           } else {
             awaitVerification(id, waiter);
@@ -147,6 +148,21 @@ final class PendingTransactions {
     transaction.writtenOffsets().add(offset);
     transaction.latestOffsets().put(record.key(), offset);
     return transaction.alias();
+  }
+
+  boolean isPending(TransactionId id) {
+    return transactions.containsKey(id);
+  }
+
+  /** Returns the pending transactions with an offset of {@code consumerGroupId}. */
+  List<TransactionId> listTransactions(String consumerGroupId) {
+    return transactions.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().latestOffsets().keySet().stream()
+                    .anyMatch(key -> ((OffsetCommitKey) key).group().equals(consumerGroupId)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the transaction's alias if it was pending. */

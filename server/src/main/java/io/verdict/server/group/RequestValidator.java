@@ -7,13 +7,11 @@ import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.KafkaTypes;
 import io.verdict.server.runtime.LoopContext;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Checks the names in one client's request against the ACLs and the metadata. */
 record RequestValidator(LoopContext context, String principal) {
   private static final int MAX_GROUP_ID_LENGTH = 1_024;
-  private static final int MAX_ELEMENT_COUNT = 50_000;
 
   /**
    * A topic as a request names it, completed from the metadata.
@@ -26,14 +24,6 @@ record RequestValidator(LoopContext context, String principal) {
       return error == Errors.NONE && (partitionIndex < 0 || partitionIndex >= partitionCount)
           ? Errors.UNKNOWN_TOPIC_OR_PARTITION
           : error;
-    }
-  }
-
-  /** Refuses a request with more groups or partitions than any real client names. */
-  static void checkElementCount(long elementCount) {
-    if (elementCount > MAX_ELEMENT_COUNT) {
-      throw new InvalidRequestException(
-          "Request has %d elements; the limit is %d".formatted(elementCount, MAX_ELEMENT_COUNT));
     }
   }
 

@@ -16,7 +16,6 @@ final class ResponseCollector<T> {
 
   /** Calls {@code sink} when {@code partCount} parts are complete, at once if there are none. */
   ResponseCollector(int partCount, Consumer<List<T>> sink) {
-    RequestValidator.checkElementCount(partCount);
     this.partCount = partCount;
     this.sink = sink;
     sendIfComplete();

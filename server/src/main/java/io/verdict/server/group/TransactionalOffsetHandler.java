@@ -43,8 +43,6 @@ final class TransactionalOffsetHandler {
   }
 
   void commitOffsets(KafkaRequest request, TxnOffsetCommitRequestData data) {
-    RequestValidator.checkElementCount(
-        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     ClientContext client = ClientContext.fromRequest(request);
     RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
     if (loop.getContext().authorizer().isReady()

@@ -2,6 +2,7 @@ package io.verdict.server.http;
 
 import com.google.common.base.Suppliers;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,7 +24,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Address;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -169,7 +170,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               message.method().name(),
               message.uri(),
               message.headers(),
-              message.content().toString(StandardCharsets.UTF_8),
+              ByteBuffer.wrap(ByteBufUtil.getBytes(message.content())),
               tls == null ? null : tls.engine().getSession());
       handleRequest(request)
           .thenAcceptAsync(response -> sendResponse(context, response), context.executor());

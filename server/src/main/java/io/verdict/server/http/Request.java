@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param tlsSession null without TLS
  */
 record Request(
-    String method, String uri, HttpHeaders headers, String body, @Nullable SSLSession tlsSession) {
+    String method,
+    String uri,
+    HttpHeaders headers,
+    ByteBuffer body,
+    @Nullable SSLSession tlsSession) {
   private static final int MAX_PARAMETER_COUNT = 16;
 
   String getPath() {
@@ -25,27 +31,36 @@ record Request(
 
   /** Returns the only value of a required query parameter. */
   String getParameter(String name) {
-    // Raw bytes would be read as Latin-1, and so name another key.
+
     if (!StandardCharsets.US_ASCII.newEncoder().canEncode(uri)) {
       throw new IllegalArgumentException("The query must be percent-encoded UTF-8");
     }
     Map<String, List<String>> parameters =
-        new QueryStringDecoder(uri, StandardCharsets.UTF_8, true, MAX_PARAMETER_COUNT, true)
+        new QueryStringDecoder(uri, StandardCharsets.ISO_8859_1, true, MAX_PARAMETER_COUNT, true)
             .parameters();
     List<String> values = parameters.getOrDefault(name, List.of());
     if (values.size() != 1 || parameters.size() != 1) {
       throw new IllegalArgumentException(
           "The query must have exactly one parameter, '" + name + "'");
     }
-    return values.get(0);
+    return decodeText(StandardCharsets.ISO_8859_1.encode(values.get(0)));
   }
 
   JsonNode parseJsonBody() {
     try {
-      return Response.JSON.readTree(body);
+      return Response.JSON.readTree(decodeText(body.duplicate()));
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException(
           "The body is not valid JSON: " + exception.getOriginalMessage(), exception);
+    }
+  }
+
+  /** Replacing invalid bytes would name another key, whose outcome may differ. */
+  private static String decodeText(ByteBuffer bytes) {
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+    } catch (CharacterCodingException exception) {
+      throw new IllegalArgumentException("The query and the body must be UTF-8", exception);
     }
   }
 }

@@ -22,8 +22,6 @@ final class AlterPartitionReassignmentsHandler
 
   @Override
   public void handleRequest(KafkaRequest request, AlterPartitionReassignmentsRequestData data) {
-    PendingResponse.checkPartCount(
-        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     AlterPartitionReassignmentsResponseData response =
         new AlterPartitionReassignmentsResponseData().setErrorMessage(null);
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));

@@ -29,7 +29,10 @@ final class ClientAuthentication {
   private final KafkaLoop loop;
   private final KafkaConnection connection;
   private final Authenticator authenticator;
-  private final EventLoop.Timer loginTimer;
+
+  /** Limits the time of the login, and afterwards watches for the deletion of its user. */
+  private EventLoop.Timer timer;
+
   private @Nullable String principal;
   private @Nullable ScramExchange exchange;
   private boolean hasFailed;
@@ -43,7 +46,7 @@ final class ClientAuthentication {
     this.connection = connection;
     this.authenticator = authenticator;
     this.principal = certificatePrincipal;
-    this.loginTimer = loop.getEventLoop().schedule(LOGIN_TIMEOUT_NANOS, this::closeIfAnonymous);
+    this.timer = loop.getEventLoop().schedule(LOGIN_TIMEOUT_NANOS, this::closeIfAnonymous);
   }
 
   /** Version 0 of SaslHandshake is refused, but librdkafka requires that it is listed. */
@@ -70,7 +73,7 @@ final class ClientAuthentication {
   }
 
   void cancelTimer() {
-    loginTimer.cancel();
+    timer.cancel();
   }
 
   private void startLogin(KafkaRequest request, SaslHandshakeRequestData data) {
@@ -108,6 +111,10 @@ final class ClientAuthentication {
       try {
         response.setAuthBytes(exchange.evaluateToken(data.authBytes()));
         principal = exchange.getPrincipal();
+        if (principal != null) {
+          timer.cancel();
+          timer = exchange.watchUser(loop.getEventLoop(), connection::close);
+        }
       } catch (SaslException failure) {
         response
             .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())

@@ -18,7 +18,6 @@ final class CreatePartitionsHandler implements ApiHandler<CreatePartitionsReques
 
   @Override
   public void handleRequest(KafkaRequest request, CreatePartitionsRequestData data) {
-    PendingResponse.checkPartCount(data.topics().size());
     CreatePartitionsResponseData response = new CreatePartitionsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (CreatePartitionsTopic topic : data.topics()) {

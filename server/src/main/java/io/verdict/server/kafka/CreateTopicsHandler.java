@@ -33,7 +33,6 @@ final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, CreateTopicsRequestData data) {
-    PendingResponse.checkPartCount(data.topics().size());
     CreateTopicsResponseData response = new CreateTopicsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (CreatableTopic topic : data.topics()) {

@@ -18,7 +18,6 @@ final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, DeleteTopicsRequestData data) {
-    PendingResponse.checkPartCount(data.topicNames().size());
     DeleteTopicsResponseData response = new DeleteTopicsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (String name : new LinkedHashSet<>(data.topicNames())) {

@@ -25,7 +25,6 @@ final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequestD
 
   @Override
   public void handleRequest(KafkaRequest request, DescribeConfigsRequestData data) {
-    PendingResponse.checkPartCount(data.resources().size());
     request.sendResponse(
         new DescribeConfigsResponseData()
             .setResults(data.resources().stream().map(this::describeResource).toList()));

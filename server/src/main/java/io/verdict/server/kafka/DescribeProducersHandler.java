@@ -22,8 +22,6 @@ final class DescribeProducersHandler implements ApiHandler<DescribeProducersRequ
 
   @Override
   public void handleRequest(KafkaRequest request, DescribeProducersRequestData data) {
-    PendingResponse.checkPartCount(
-        data.topics().stream().mapToLong(topic -> topic.partitionIndexes().size()).sum());
     DescribeProducersResponseData response = new DescribeProducersResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (TopicRequest topic : data.topics()) {

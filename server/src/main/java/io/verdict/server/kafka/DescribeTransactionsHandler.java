@@ -23,7 +23,6 @@ final class DescribeTransactionsHandler implements ApiHandler<DescribeTransactio
 
   @Override
   public void handleRequest(KafkaRequest request, DescribeTransactionsRequestData data) {
-    PendingResponse.checkPartCount(data.transactionalIds().size());
     DescribeTransactionsResponseData response = new DescribeTransactionsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (String transactionalId : data.transactionalIds()) {

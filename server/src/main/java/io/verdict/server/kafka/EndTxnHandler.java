@@ -8,6 +8,7 @@ import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.Broker;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
@@ -17,10 +18,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits or aborts a Kafka producer's transaction with one state-log record. The response depends
  * only on the log, so a retry on any broker, even after fencing, gets the logged outcome.
+ *
+ * <p>The Java client's first EndTxn can overtake records that it has not sent yet, which would then
+ * become part of its next transaction. It sends them before any retry, so the first EndTxn gets a
+ * retriable error. See journal/kafka-protocol.md.
  */
 final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   /** Kafka's epoch has 15 bits, so the transaction with this one is followed by a new epoch. */
   private static final short LAST_KAFKA_EPOCH = Short.MAX_VALUE - 1;
+
+  /** Limits the retry rate of a producer with a small {@code retry.backoff.ms}. */
+  private static final long UNAVAILABLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final KafkaLoop loop;
 
@@ -40,6 +48,8 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
     } else if (!Limits.isValidKey(data.transactionalId())
         || id.shard() != Shards.getHomeShard(data.transactionalId(), shardCount)) {
       sendError(request, Errors.INVALID_PRODUCER_ID_MAPPING);
+    } else if (loop.node.isEndTxnRetryRequired() && !request.getConnection().recordEndTxn(data)) {
+      sendError(request, Errors.CONCURRENT_TRANSACTIONS);
     } else {
       broker
           .getWriteHandler()
@@ -132,7 +142,12 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
         new EndTxnResponseData().setProducerId(producerId).setProducerEpoch((short) kafkaEpoch));
   }
 
-  private static void sendError(KafkaRequest request, Errors error) {
-    request.sendResponse(new EndTxnResponseData().setErrorCode(error.code()));
+  private void sendError(KafkaRequest request, Errors error) {
+    EndTxnResponseData response = new EndTxnResponseData().setErrorCode(error.code());
+    if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+      loop.getEventLoop().schedule(UNAVAILABLE_DELAY_NANOS, () -> request.sendResponse(response));
+    } else {
+      request.sendResponse(response);
+    }
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -125,7 +126,10 @@ final class FetchSession {
     partition.expectedLeaderEpoch = parameters.currentLeaderEpoch();
     partition.maxBytes = maxBytes;
     unverifiedPartitions.add(partition);
-    PendingResponse.checkPartCount(partitions.size());
+    if (partitions.size() > RequestReader.MAX_ELEMENT_COUNT) {
+      throw new InvalidRequestException(
+          "The fetch session exceeds " + RequestReader.MAX_ELEMENT_COUNT + " partitions");
+    }
   }
 
   void removePartition(PartitionKey key) {

@@ -28,7 +28,6 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
   public void handleRequest(KafkaRequest request, FindCoordinatorRequestData data) {
     FindCoordinatorResponseData response = new FindCoordinatorResponseData();
     if (request.getVersion() >= FIRST_BATCHED_VERSION) {
-      PendingResponse.checkPartCount(data.coordinatorKeys().size());
       for (String key : data.coordinatorKeys()) {
         response.coordinators().add(findCoordinator(data.keyType(), key).setKey(key));
       }

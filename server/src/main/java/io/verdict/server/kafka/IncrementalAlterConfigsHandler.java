@@ -29,7 +29,6 @@ final class IncrementalAlterConfigsHandler
 
   @Override
   public void handleRequest(KafkaRequest request, IncrementalAlterConfigsRequestData data) {
-    PendingResponse.checkPartCount(data.resources().size());
     IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (AlterConfigsResource resource : data.resources()) {

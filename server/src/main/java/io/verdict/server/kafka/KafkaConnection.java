@@ -11,12 +11,12 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +49,7 @@ public final class KafkaConnection {
   private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
   private @Nullable FetchSession fetchSession;
   private @Nullable ClientAuthentication authentication;
+  private @Nullable EndTxnRequestData lastEndTxn;
   private boolean hasRecentActivity;
   private boolean isProcessing;
   private boolean isClosed;
@@ -149,6 +150,13 @@ public final class KafkaConnection {
     return fetchSession;
   }
 
+  /** Returns whether {@code endTxn} repeats the previous EndTxn of this connection. */
+  boolean recordEndTxn(EndTxnRequestData endTxn) {
+    boolean isRepeated = endTxn.equals(lastEndTxn);
+    lastEndTxn = endTxn;
+    return isRepeated;
+  }
+
   void closeAfterError(String description, RuntimeException cause) {
     REFUSALS.logEvent(
         () ->
@@ -185,9 +193,10 @@ public final class KafkaConnection {
         throw new InvalidRequestException(
             "Request of %d bytes exceeds the limit of %d".formatted(sizeBytes, maxBytes));
       }
-      request = new KafkaRequest(this, RequestHeader.parse(frame), sizeBytes);
+      RequestReader reader = new RequestReader(frame);
+      request = new KafkaRequest(this, reader.readHeader(), sizeBytes);
       activeRequests.add(request);
-      dispatchRequest(request, frame);
+      dispatchRequest(request, reader);
     } catch (InvariantViolation e) {
       throw e;
     } catch (RuntimeException e) {
@@ -199,7 +208,7 @@ public final class KafkaConnection {
     }
   }
 
-  private void dispatchRequest(KafkaRequest request, ByteBuffer body) {
+  private void dispatchRequest(KafkaRequest request, RequestReader reader) {
     ApiKeys apiKey = request.getHeader().apiKey();
     if (authentication != null && !authentication.admitsRequest(apiKey)) {
       throw new InvalidRequestException(apiKey + " needs a client certificate or a SASL login");
@@ -210,8 +219,8 @@ public final class KafkaConnection {
     }
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
-      ApiMessage data = apiKey.messageType.newRequest();
-      data.read(new ByteBufferAccessor(body.duplicate()), request.getVersion());
+      ByteBuffer body = reader.buffer().duplicate();
+      ApiMessage data = reader.readBody(request.getHeader());
       Errors denial = createGuard().checkRequest(apiKey, data);
       if (denial == Errors.NONE) {
         api.handler().handleRequest(request, data);

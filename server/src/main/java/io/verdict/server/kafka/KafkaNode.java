@@ -18,6 +18,7 @@ public final class KafkaNode {
 
   private final AtomicReferenceArray<@Nullable KafkaLoop> loops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
+  private volatile boolean isEndTxnRetryRequired = true;
 
   /** Takes the limit on buffered requests, and separately on buffered responses. */
   public KafkaNode(int loopCount, long bufferBytes) {
@@ -56,6 +57,18 @@ public final class KafkaNode {
     return startedLoopCount.get() == loops.length()
         ? new KafkaConnection(getLoop(loopIndex), transport)
         : null;
+  }
+
+  /**
+   * False saves a round trip and the client's {@code retry.backoff.ms} per transaction. It is safe
+   * only if every producer flushes before it commits or aborts; see journal/kafka-protocol.md.
+   */
+  public void setEndTxnRetryRequired(boolean isRequired) {
+    isEndTxnRetryRequired = isRequired;
+  }
+
+  boolean isEndTxnRetryRequired() {
+    return isEndTxnRetryRequired;
   }
 
   private static void registerAdminHandlers(KafkaLoop loop) {

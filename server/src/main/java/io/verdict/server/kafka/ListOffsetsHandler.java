@@ -35,8 +35,6 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, ListOffsetsRequestData data) {
-    PendingResponse.checkPartCount(
-        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     Set<PartitionKey> keys = new HashSet<>();

@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Describes the live brokers and the requested topics. It never creates a topic. */
@@ -51,14 +52,21 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       }
     }
     if (data.topics() == null || (request.getVersion() == 0 && data.topics().isEmpty())) {
+      response.setTopics(new MetadataResponseTopicCollection(metadata.getTopics().size()));
       metadata.getTopics().stream()
           .filter(topic -> mayDescribe(request, topic.name()))
           .forEach(topic -> response.topics().add(describeTopic(metadata, topic)));
     } else {
-      PendingResponse.checkPartCount(data.topics().size());
+      response.setTopics(new MetadataResponseTopicCollection(data.topics().size()));
       // A topic is described once, so that repeating its name cannot multiply the response.
       Set<UUID> describedTopicIds = new HashSet<>();
+      Set<PartitionKey> requestedKeys = new HashSet<>();
       for (MetadataRequestTopic requested : data.topics()) {
+        if (!requestedKeys.add(
+            new PartitionKey(
+                Objects.requireNonNullElse(requested.name(), ""), requested.topicId(), 0))) {
+          continue;
+        }
         TopicMetadata topic =
             hasTopicName(requested)
                 ? metadata.getTopic(requested.name())

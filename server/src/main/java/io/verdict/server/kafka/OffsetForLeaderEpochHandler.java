@@ -24,8 +24,6 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
 
   @Override
   public void handleRequest(KafkaRequest request, OffsetForLeaderEpochRequestData data) {
-    PendingResponse.checkPartCount(
-        data.topics().stream().mapToLong(topic -> topic.partitions().size()).sum());
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (OffsetForLeaderTopic topic : data.topics()) {

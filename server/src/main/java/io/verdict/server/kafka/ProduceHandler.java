@@ -41,11 +41,6 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, ProduceRequestData data) {
-    long partitionCount = 0;
-    for (TopicProduceData topic : data.topicData()) {
-      partitionCount += Math.max(1, topic.partitionData().size());
-    }
-    PendingResponse.checkPartCount(partitionCount);
     ProduceResponseData response = new ProduceResponseData();
     PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));
     String principal = request.getConnection().getPrincipal();

@@ -192,7 +192,6 @@ public final class RequestGuard {
   }
 
   private static <T> Errors findFirstError(Collection<T> elements, Function<T, Errors> check) {
-    PendingResponse.checkPartCount(elements.size());
     return elements.stream()
         .map(check)
         .filter(error -> error != Errors.NONE)

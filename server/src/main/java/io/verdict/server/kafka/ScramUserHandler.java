@@ -60,7 +60,6 @@ final class ScramUserHandler {
     if (data.users() == null || data.users().isEmpty()) {
       response.results().addAll(results.values());
     } else {
-      PendingResponse.checkPartCount(data.users().size());
       for (var user : data.users()) {
         response
             .results()
@@ -76,7 +75,6 @@ final class ScramUserHandler {
   }
 
   private void alterUsers(KafkaRequest request, AlterUserScramCredentialsRequestData data) {
-    PendingResponse.checkPartCount((long) data.deletions().size() + data.upsertions().size());
     Map<String, ApiError> errorsByUser = new LinkedHashMap<>();
     PendingResponse pending =
         new PendingResponse(() -> request.sendResponse(createResponse(errorsByUser)));

@@ -55,6 +55,7 @@ public final class ServerProcess {
             Runtime.getRuntime().maxMemory() / 4);
     ComponentConfigs components = ComponentConfigs.parseSettings(settings);
     int loopCount = getLoopCount(settings);
+    boolean isEndTxnRetryRequired = settings.getBoolean(Setting.KAFKA_END_TXN_RETRY);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);
     network.setAuthenticator(authenticator);
@@ -88,6 +89,7 @@ public final class ServerProcess {
     renewReserve.run();
     EventLoop firstLoop = network.getLoops().get(0);
     firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
+    node.getKafkaNode().setEndTxnRetryRequired(isEndTxnRetryRequired);
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
     if (httpListener != null) {
       HttpSettings.startService(httpListener, security, config, node, authenticator);

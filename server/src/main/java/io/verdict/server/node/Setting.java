@@ -48,6 +48,9 @@ public enum Setting {
   KEY_RESOLVE_WINDOW_MS("21600000", "How long a key handle can wait for its first resolution."),
   KEY_STORE_MEMORY_MIB(
       "1024", "A controller's memory, outside the heap, for keys and old outcomes."),
+  KAFKA_END_TXN_RETRY(
+      "true",
+      "Makes a stock Kafka producer repeat each commit and abort, which keeps its transactions atomic. Disable it only if every producer calls `flush()` before both."),
   FAULT_INJECTION_ENABLE(
       "false", "Lets clients inject faults, including the loss of all data. For tests only."),
   STATE_LOG_RETENTION_BYTES(

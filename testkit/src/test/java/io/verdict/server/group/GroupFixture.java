@@ -145,6 +145,8 @@ final class GroupFixture {
               }
             });
     nodes[nodeId] = awaitResult(started);
+    // Each request has its own connection, so none would count as a retry.
+    nodes[nodeId].getKafkaNode().setEndTxnRetryRequired(false);
   }
 
   /** Kills the group's coordinator, waits for its successor, and restarts it. */

@@ -77,12 +77,10 @@ class RandomGroupRequestTest {
 
     assertThat(responses)
         .allMatch(response -> response.isDone() && !response.isCompletedExceptionally());
-    // As in Kafka, a join fails this way if it changes a pending member into a static one, or if it
-    // converts a classic group during that group's first rebalance.
+    // As in Kafka, a join fails this way if it changes a pending member into a static one.
     assertThat(responses)
         .map(response -> response.join().toString())
-        .filteredOn(
-            text -> !text.startsWith("JoinGroup") && !text.startsWith("ConsumerGroupHeartbeat"))
+        .filteredOn(text -> !text.startsWith("JoinGroup"))
         .noneMatch(text -> text.contains("errorCode=-1"));
     assertThat(successfulApis)
         .containsExactly(ApiKeys.JOIN_GROUP, ApiKeys.CONSUMER_GROUP_HEARTBEAT);

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class TransactionalOffsetTest {
     fixture.commitOffset(5);
     KafkaTransaction transaction = writeOffset(openProducer(), 10);
     assertThat(fixture.fetchOffset(true).errorCode()).isEqualTo(UNSTABLE);
-    assertThat(fixture.fetchOffset(false).committedOffset()).isEqualTo(5);
+    assertThat(fixture.fetchOffset(false).errorCode()).isEqualTo(UNSTABLE);
 
     fixture.failOverCoordinator();
     assertThat(fixture.fetchOffset(true).errorCode()).isEqualTo(UNSTABLE);
@@ -72,6 +73,22 @@ class TransactionalOffsetTest {
     assertThat(fixture.sendOffset(next, first, 20)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     assertThat(fixture.sendOffset(next, new Member(second.memberId(), first.generationId()), 20))
         .isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  /** kafkajs, and librdkafka with read_uncommitted, do not set requireStable. */
+  @Test
+  void awaitsEarlierTransactionsEvenIfStableOffsetsAreNotRequested() {
+    fixture.commitOffset(5);
+    KafkaTransaction first = writeOffset(openProducer(), 10);
+    CompletableFuture<OffsetFetchResponseData> response =
+        fixture.sendRequest(fixture.findCoordinator(), GroupFixture.createFetch(false), 4);
+    fixture.simulator.runFor(Duration.ofMillis(200));
+    // A later transaction must not delay the response, or a busy group could never be described.
+    writeOffset(fixture.openKafkaProducer("later", 60_000), 20);
+    fixture.endTransaction(first, /* commit= */ true);
+
+    assertThat(fixture.awaitResult(response).topics().get(0).partitions().get(0).committedOffset())
+        .isEqualTo(10);
   }
 
   @ParameterizedTest
