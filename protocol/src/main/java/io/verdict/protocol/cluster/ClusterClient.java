@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
+import io.verdict.protocol.message.ControllerMessage.Description;
+import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.Message;
@@ -41,6 +43,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   /** The controllers may have moved if all are silent for this long. */
   private static final long BOOTSTRAP_AGAIN_NANOS = MILLISECONDS.toNanos(3_000);
 
+  private static final long DESCRIPTION_REFRESH_NANOS = MILLISECONDS.toNanos(1_000);
+
   /** The kind of the local process. */
   public enum Role {
     CLIENT,
@@ -55,6 +59,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   }
 
   private final EventLoop loop;
+  private final Role role;
   private final MetadataImage metadata = new MetadataImage();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final ConnectionPool pool;
@@ -66,6 +71,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private @Nullable ClusterDescription description;
   private @Nullable String lastConnectionError;
   private long lastContactNanos;
+  private long lastRefreshNanos;
 
   /**
    * Starts to discover the cluster from any of {@code bootstrapAddresses}.
@@ -76,6 +82,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   public ClusterClient(
       EventLoop loop, List<Address> bootstrapAddresses, ConnectionHandler handler, Role role) {
     this.loop = loop;
+    this.role = role;
     pool = new ConnectionPool(loop, handler, new PoolOwner(), role == Role.NODE);
     subscriptions = new ControllerSubscriptions(loop, pool, metadata);
     adminRequests = new PendingAdminRequests(loop, this);
@@ -177,10 +184,26 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       lastContactNanos = nowNanos;
       bootstrapper.requestDescription();
     }
+    if (role == Role.CLIENT && nowNanos - lastRefreshNanos > DESCRIPTION_REFRESH_NANOS) {
+      lastRefreshNanos = nowNanos;
+      refreshDescription(nowNanos);
+    }
     pool.checkConnections();
     subscriptions.subscribeToAll();
     subscriptions.checkSource();
     adminRequests.checkTimeouts();
+  }
+
+  /** A silent controller may have been replaced, and a missing leader may be a new controller. */
+  private void refreshDescription(long nowNanos) {
+    if (!subscriptions.areAllResponsive()
+        || Arrays.stream(electedLeaders).anyMatch(leader -> nowNanos >= leader.quorumExpiryNanos)) {
+      int nodeId = subscriptions.drawResponsiveId(NodeIdentity.NO_NODE);
+      Connection connection = pool.getConnection(nodeId, GroupIds.METADATA);
+      if (connection != null) {
+        connection.send(new GetDescription());
+      }
+    }
   }
 
   private void setDescription(ClusterDescription received) {
@@ -311,6 +334,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         onMetadataUpdate(update);
       } else if (message instanceof AdminResponse response) {
         adminRequests.onResponse(response);
+      } else if (message instanceof Description response && role == Role.CLIENT) {
+        setDescription(response.description());
       } else {
         return false;
       }

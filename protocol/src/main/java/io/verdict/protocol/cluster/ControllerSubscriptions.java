@@ -111,6 +111,10 @@ final class ControllerSubscriptions {
     }
   }
 
+  boolean areAllResponsive() {
+    return subscriptions.stream().allMatch(this::isResponsive);
+  }
+
   /** Returns a random controller that was heard from recently, or else {@code defaultId}. */
   int drawResponsiveId(int defaultId) {
     List<Subscription> candidates = subscriptions.stream().filter(this::isResponsive).toList();
