@@ -1,0 +1,20 @@
+# The comparison with Apache Kafka
+
+A ratio to Kafka means something only if Kafka is tuned. These are single closed-loop runs of 15 to 20 s after 40 to 50 s of
+warm-up, on the compact setup of an idle 32-vCPU virtual machine with JDK 25. Every history check passed.
+
+| System and settings | Producers | txn/s | p99 ms | Server CPU per transaction |
+|---|---|---|---|---|
+| Kafka, 1 replica fetcher (the default) | 150, 600, 1,800 | 1,560, 1,283, 1,428 | 313, 1,817, 5,403 | 12.9, 14.3, 13.6 ms |
+| Kafka, 4 fetchers | 1, 150, 600 | 61, 1,280, 1,223 | 31, 359, 1,675 | 33, 15.3, 15.6 ms |
+| Kafka, 16 fetchers and 6 network threads (kept) | 150, 600 | 1,549, 1,664 | 322, 1,206 | 13.1, 12.8 ms |
+| Kafka with fsync, 4 fetchers | 150, 600 | 249, 297 | 1,727, 7,422 | 74, 60 ms |
+| Verdict `c988b9d`, stock producers | 1, 150, 600, 1,800 | 342, 4,538, 8,322, 11,637 | 6, 52, 126, 388 | 4.8, 0.88, 0.50, 0.43 ms |
+| Verdict `c988b9d`, native client with keys | 600 × 16 in flight | 73,756 | 986 | 0.21 ms |
+
+Kafka's brokers use about 20 cores from 150 producers on, so more transactional ids only add waiting. We expected more
+replica fetchers to gain much, because each fetch session is then smaller. The difference is within the variation between runs.
+
+Kafka also gets a pre-touched 4 GiB heap on huge pages, which is at least a Verdict node's, and the settings in
+`benchmarks/kafka/server.properties`. Those other than the fetchers come from the trials before the design, and were not
+measured one by one.
