@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall {
   final TransactionRegistry registry;
+  final long startNanos;
   final long deadlineNanos;
 
   /** The application may complete or cancel this, so nothing here depends on its state. */
@@ -21,9 +22,10 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
 
   private final AtomicReference<@Nullable Outcome> outcome = new AtomicReference<>();
 
-  CommitCall(TransactionRegistry registry, long deadlineNanos) {
+  CommitCall(TransactionRegistry registry, long startNanos, long timeoutNanos) {
     this.registry = registry;
-    this.deadlineNanos = deadlineNanos;
+    this.startNanos = startNanos;
+    this.deadlineNanos = startNanos + timeoutNanos;
   }
 
   /** Aborts what can still be aborted locally, and returns what is then known. */

@@ -29,7 +29,7 @@ final class KeyedCommitCall extends CommitCall {
       long startNanos,
       long commitTimeoutNanos,
       long transactionTimeoutNanos) {
-    super(registry, startNanos + commitTimeoutNanos);
+    super(registry, startNanos, commitTimeoutNanos);
     this.handle = handle;
     this.transactionTimeoutNanos = transactionTimeoutNanos;
   }

@@ -6,10 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when messages are sent again, and wakes their sender with one timer for all of them. */
 final class ResendTimer {
-  /** A lost connection or a new leader causes a resend at once; this covers dropped requests. */
-  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /**
+   * A lost connection or a new leader causes a resend at once; this covers dropped requests. It
+   * exceeds the delay of an overloaded cluster, to which resends would only add.
+   */
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int MAX_TIMEOUT_DOUBLINGS = 1;
   private static final int MAX_BACKOFF_DOUBLINGS = 10;
 
   /** Bounds how often the sender scans its pending messages. */
@@ -34,7 +36,7 @@ final class ResendTimer {
   static class Schedule {
     private long dueNanos;
     private int failureCount;
-    private int timeoutCount;
+
     private boolean backingOff;
 
     final boolean isBackingOff() {
@@ -44,8 +46,8 @@ final class ResendTimer {
 
   void recordSend(Schedule schedule, long nowNanos) {
     schedule.backingOff = false;
-    int doublings = Math.min(schedule.timeoutCount, MAX_TIMEOUT_DOUBLINGS);
-    setDueTime(schedule, nowNanos + (RESPONSE_TIMEOUT_NANOS << doublings));
+
+    setDueTime(schedule, nowNanos + RESPONSE_TIMEOUT_NANOS);
   }
 
   /** Starts a backoff after a retriable error, unless one is running. */
@@ -61,7 +63,7 @@ final class ResendTimer {
   /** Restarts the response timeout, because the receiver is working through the messages. */
   void recordProgress(Schedule schedule) {
     schedule.failureCount = 0;
-    schedule.timeoutCount = 0;
+
     if (!schedule.backingOff) {
       recordSend(schedule, loop.getMonotonicNanos());
     }
@@ -73,9 +75,7 @@ final class ResendTimer {
       setDueTime(schedule, schedule.dueNanos);
       return false;
     }
-    if (!schedule.backingOff) {
-      schedule.timeoutCount++;
-    }
+
     schedule.backingOff = false;
     return true;
   }

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 final class TransactionCommitCall extends CommitCall {
   private final Transaction transaction;
 
-  TransactionCommitCall(Transaction transaction, long deadlineNanos) {
-    super(transaction.registry, deadlineNanos);
+  TransactionCommitCall(Transaction transaction, long startNanos, long timeoutNanos) {
+    super(transaction.registry, startNanos, timeoutNanos);
     this.transaction = transaction;
   }
 

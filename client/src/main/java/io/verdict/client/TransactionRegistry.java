@@ -38,6 +38,7 @@ final class TransactionRegistry {
 
   private final Set<CommitCall> calls = new LinkedHashSet<>();
 
+  private final CongestionDetector congestion = new CongestionDetector();
   private final long[] nextSequences;
   private long producerId;
   private int epoch;
@@ -63,6 +64,13 @@ final class TransactionRegistry {
       throw new RefusedException(
           Unknown.Reason.OVERLOADED,
           "The producer is at its limit of max.in.flight.transactions=" + maxInFlightCount);
+    }
+    if (!calls.isEmpty()
+        && congestion.isCongested(
+            calls.size(), calls.iterator().next().startNanos, clock.getMonotonicNanos())) {
+      throw new RefusedException(
+          Unknown.Reason.OVERLOADED,
+          "Commit calls are arriving faster than the cluster completes them");
     }
     return addTransaction(shard, key, deadlineNanos);
   }
@@ -95,7 +103,9 @@ final class TransactionRegistry {
   }
 
   synchronized void removeCall(CommitCall call) {
-    calls.remove(call);
+    if (calls.remove(call)) {
+      congestion.recordCompletion(clock.getMonotonicNanos());
+    }
   }
 
   synchronized boolean hasCalls() {

@@ -399,7 +399,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       if (call != null) {
         return call;
       }
-      call = new TransactionCommitCall(transaction, loop.getMonotonicNanos() + commitTimeoutNanos);
+      call = new TransactionCommitCall(transaction, loop.getMonotonicNanos(), commitTimeoutNanos);
       transaction.setCommitCall(call);
       if (transaction.getOutcome() == null && registry.addCall(call)) {
         submitFlush(transaction, true, null);

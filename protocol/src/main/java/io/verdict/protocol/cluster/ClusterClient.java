@@ -73,6 +73,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private long lastContactNanos;
   private long lastRefreshNanos;
 
+  /** Saves every write the cache misses of looking up its partition's replicas. */
+  private boolean areAllBrokersAlive;
+
   /**
    * Starts to discover the cluster from any of {@code bootstrapAddresses}.
    *
@@ -134,6 +137,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     PartitionMetadata partition = metadata.getPartition(groupId);
     if (partition == null) {
       return false;
+    }
+    if (areAllBrokersAlive) {
+      return true;
     }
     int aliveCount = 0;
     for (int nodeId : partition.replicaNodeIds()) {
@@ -255,6 +261,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         isSnapshot
             ? metadata.applySnapshot(message.version(), delta)
             : metadata.applyDelta(message.version(), delta);
+    areAllBrokersAlive = metadata.getBrokers().stream().allMatch(BrokerMetadata::alive);
     for (MetadataDelta.Change change : delta.changes()) {
       if (change instanceof MetadataDelta.SetBroker set && set.broker().alive()) {
         pool.resetBackoff(set.broker().nodeId());
