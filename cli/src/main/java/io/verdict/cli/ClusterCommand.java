@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.protocol.PropertiesFile;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -135,7 +136,26 @@ final class ClusterCommand {
                     current.brokerCount(),
                     current.basePort()));
       }
+      if (exists && layout.brokerCount() == current.brokerCount()) {
+        checkExistingSettings();
+      }
       LocalCluster.createNodes(directory, layout).startCluster();
+    }
+
+    /** Without a new node, {@code --set} may only repeat what the nodes already have. */
+    private void checkExistingSettings() throws IOException {
+      for (LocalNode node : LocalCluster.readCluster(directory).nodes()) {
+        Path file = node.directory().resolve(LocalNode.CONFIG_FILE);
+        Map<String, String> entries = PropertiesFile.readEntries(file);
+        settings.forEach(
+            (key, value) -> {
+              if (!value.strip().equals(entries.get(key))) {
+                throw new IllegalArgumentException(
+                    "--set applies to new nodes only; change %s in %s and the other nodes' files"
+                        .formatted(key, file));
+              }
+            });
+      }
     }
 
     private LocalCluster.Layout readLayout() throws IOException {
