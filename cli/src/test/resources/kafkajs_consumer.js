@@ -3,6 +3,18 @@
 const { setTimeout } = require("node:timers/promises");
 const { Kafka, logLevel } = require(`${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`);
 
+/** Returns null while a transaction is pending; unlike the consumer, the admin client does not retry. */
+async function fetchCommittedOffset(admin, groupId, topic) {
+  try {
+    return (await admin.fetchOffsets({ groupId, topics: [topic] }))[0].partitions[0].offset;
+  } catch (error) {
+    if (error.type !== "UNSTABLE_OFFSET_COMMIT") {
+      throw error;
+    }
+    return null;
+  }
+}
+
 async function consumeToEnd(servers, topic, groupId, isolationLevel, fetchBytes) {
   const kafka = new Kafka({ brokers: servers.split(","), logLevel: logLevel.NOTHING });
   const admin = kafka.admin();
@@ -22,7 +34,7 @@ async function consumeToEnd(servers, topic, groupId, isolationLevel, fetchBytes)
     eachMessage: async ({ message }) => console.log(message.value.toString()),
   });
   const [end] = await admin.fetchTopicOffsets(topic);
-  while ((await admin.fetchOffsets({ groupId, topics: [topic] }))[0].partitions[0].offset !== end.high) {
+  while ((await fetchCommittedOffset(admin, groupId, topic)) !== end.high) {
     await setTimeout(100);
   }
   await consumer.disconnect();

@@ -9,9 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +121,30 @@ class ExternalClientsIT {
     }
   }
 
+  /** These clients do not ask for stable offsets. The delay exceeds the coordinator's wait. */
+  @ParameterizedTest
+  @ValueSource(strings = {"kcat", "confluent-classic", "kafkajs"})
+  @SuppressWarnings("removal") // The offsets come from outside the group.
+  void startsAfterTheOffsetOfAPendingTransaction(String client) throws Exception {
+    String groupId = client + "-pending";
+    TopicPartition partition = new TopicPartition("history", 0);
+    ConsumerGroupMetadata group = new ConsumerGroupMetadata(groupId);
+    try (KafkaProducer<String, String> producer = clients.openTransactionalProducer(groupId)) {
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(0)), group);
+      producer.commitTransaction();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(7)), group);
+      CompletableFuture<Void> commit =
+          CompletableFuture.runAsync(
+              producer::commitTransaction, CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS));
+
+      assertThat(getLines(consumeInGroup(client, groupId, "read_uncommitted", "1048576")))
+          .isEqualTo(StockClients.getCommittedValues(OUTCOMES, 7));
+      commit.join();
+    }
+  }
+
   @Test
   void managesGroupWithKafkaTools() throws Exception {
     String tool = "consumer.group.ConsumerGroupCommand";
@@ -164,6 +191,26 @@ class ExternalClientsIT {
                     + servers)));
 
     assertThat(clients.readPartition(partition, 100)).hasSize(100);
+  }
+
+  @Test
+  void acceptsKafkajsProducersOutsideTransactions() throws Exception {
+    TopicPartition partition = clients.createTopic("kafkajs", 1).get(0);
+
+    assertThat(getLines(runScript(List.of("node"), "/kafkajs_producer.js", servers + " kafkajs")))
+        .containsExactly("Failed to find group coordinator");
+    assertThat(StockClients.getValues(clients.readPartition(partition, 2)))
+        .containsExactly("plain", "idempotent");
+  }
+
+  @Test
+  void commitsAndAbortsWithSpring() throws Exception {
+    TopicPartition partition = clients.createTopic("spring", 1).get(0);
+
+    assertThat(getLines(runSpring("/SpringProducer.java", servers + " spring")))
+        .containsExactly("rolled back");
+    assertThat(StockClients.getValues(clients.readPartition(partition, 2)))
+        .containsExactly("committed");
   }
 
   @Test
@@ -221,14 +268,7 @@ class ExternalClientsIT {
           runPython(
               "group", "history", groupId, isolationLevel, fetchBytes, client.split("-", -1)[1]);
       case "kafkajs" -> runScript(List.of("node"), "/kafkajs_consumer.js", arguments);
-      case "spring" ->
-          runScript(
-              List.of(
-                  Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                  "-cp",
-                  System.getenv(DIRECTORY_VARIABLE) + "/spring/*"),
-              "/SpringConsumer.java",
-              arguments);
+      case "spring" -> runSpring("/SpringConsumer.java", arguments);
       case "java-3" ->
           runTool(
               OLD_KAFKA,
@@ -246,6 +286,16 @@ class ExternalClientsIT {
     words.add(Path.of(ExternalClientsIT.class.getResource(resource).toURI()).toString());
     words.addAll(List.of(arguments.split(" ")));
     return runCommand("", words);
+  }
+
+  private static CommandResult runSpring(String resource, String arguments) throws Exception {
+    return runScript(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin/java").toString(),
+            "-cp",
+            System.getenv(DIRECTORY_VARIABLE) + "/spring/*"),
+        resource,
+        arguments);
   }
 
   private static CommandResult runKcat(String input, String arguments) throws Exception {

@@ -1,5 +1,6 @@
 package io.verdict.server.kafka;
 
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.transaction.Limits;
 import java.util.List;
@@ -17,6 +18,7 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
           + " client 4.0 or later";
 
   private static final int FIRST_BATCHED_VERSION = 4;
+  private static final ThrottledLog REFUSALS = new ThrottledLog(FindCoordinatorHandler.class);
 
   private final KafkaLoop loop;
 
@@ -32,10 +34,10 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
         response.coordinators().add(findCoordinator(data.keyType(), key).setKey(key));
       }
     } else {
-      // Only V1 clients are this old. librdkafka retries every other error code without end.
+
       Coordinator result =
           data.keyType() == CoordinatorType.TRANSACTION.id()
-              ? createError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, V1_REFUSAL)
+              ? refuseProtocolV1(data.key())
               : findCoordinator(data.keyType(), data.key());
       response
           .setErrorCode(result.errorCode())
@@ -45,6 +47,13 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
           .setPort(result.port());
     }
     request.sendResponse(response);
+  }
+
+  /** Only V1 clients ask without a batch. librdkafka retries every other error code without end. */
+  private static Coordinator refuseProtocolV1(String transactionalId) {
+    REFUSALS.logEvent(
+        () -> "Refused transactional.id '%.255s': %s".formatted(transactionalId, V1_REFUSAL));
+    return createError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, V1_REFUSAL);
   }
 
   private Coordinator findCoordinator(byte keyType, String key) {
