@@ -6,6 +6,7 @@ import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
+import io.verdict.client.Unknown;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.testkit.history.Event;
@@ -67,7 +68,10 @@ class CrashRecoveryIT {
                   fixture.injectFault("disk-full target=" + target);
                   Thread.sleep(1_000);
                   assertThat(FaultFixture.commitKey(producer, target))
-                      .isNotInstanceOf(Committed.class);
+                      .isInstanceOfSatisfying(
+                          Unknown.class,
+                          refusal ->
+                              assertThat(refusal.reason()).isEqualTo(Unknown.Reason.DISK_FULL));
                   assertThat(admin.resolveOutcome(earlier.handle())).isInstanceOf(Committed.class);
                   assertThat(fixture.cluster().runClientCommand("fault", "clear").exitCode())
                       .isZero();

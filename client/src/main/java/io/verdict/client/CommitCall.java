@@ -86,7 +86,7 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
       case TIMED_OUT -> AbortReason.TIMED_OUT;
       case FENCED -> AbortReason.FENCED;
       case CLOSED, INTERRUPTED -> AbortReason.CLIENT_CLOSED;
-      case NO_QUORUM, OVERLOADED, REJECTED -> AbortReason.WRITE_FAILED;
+      case NO_QUORUM, DISK_FULL, OVERLOADED, REJECTED -> AbortReason.WRITE_FAILED;
     };
   }
 }

@@ -126,9 +126,10 @@ final class ProducerSession implements ClusterView.Listener {
     long nowNanos = loop.getMonotonicNanos();
     boolean ready = hasEpoch && cluster.getMetadata().getVersion() > 0;
     for (int shard = 0; shard < shardCount; shard++) {
-      boolean hasQuorum = cluster.hasQuorum(GroupIds.getShardGroupId(shard));
-      registry.reportQuorum(shard, hasQuorum, nowNanos);
-      ready &= hasQuorum;
+      int groupId = GroupIds.getShardGroupId(shard);
+      registry.reportShard(
+          shard, nowNanos + cluster.getRemainingQuorumNanos(groupId), cluster.isDiskFull(groupId));
+      ready &= cluster.hasQuorum(groupId);
     }
     if (ready) {
       opened.complete(this);

@@ -15,13 +15,18 @@ public final class RefusedException extends RuntimeException {
     this.reason = reason;
   }
 
-  /** Returns {@code NO_QUORUM}, {@code OVERLOADED}, {@code FENCED} or {@code CLOSED}. */
+  /**
+   * Returns {@code NO_QUORUM}, {@code DISK_FULL}, {@code OVERLOADED}, {@code FENCED} or {@code
+   * CLOSED}.
+   */
   public Unknown.Reason getReason() {
     return reason;
   }
 
   /** Returns whether this producer may accept a transaction later. */
   public boolean isRetriable() {
-    return reason == Unknown.Reason.NO_QUORUM || reason == Unknown.Reason.OVERLOADED;
+    return reason == Unknown.Reason.NO_QUORUM
+        || reason == Unknown.Reason.DISK_FULL
+        || reason == Unknown.Reason.OVERLOADED;
   }
 }

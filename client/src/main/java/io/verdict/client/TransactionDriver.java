@@ -111,6 +111,9 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     if (decision != null) {
       registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
       applyDecision(transaction, decision);
+    } else if (status.error() == ErrorCode.DISK_FULL && !transaction.progress.abortSent) {
+      // A full shard still decides aborts. An earlier copy of the commit request may have won.
+      requestAbort(transaction, AbortReason.WRITE_FAILED);
     } else if (status.error() == ErrorCode.NONE || RequestTable.isRetriable(status.error())) {
       transaction.lastError = status.error();
       decisionRequests.resendAfterBackoff(request);
@@ -199,6 +202,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       }
       case WRITE_REJECTED -> abortTransaction(transaction, AbortReason.WRITE_FAILED, detail);
       case NO_QUORUM -> failWrite(transaction, Unknown.Reason.NO_QUORUM, detail);
+      case DISK_FULL -> failWrite(transaction, Unknown.Reason.DISK_FULL, detail);
       case LIMIT_EXCEEDED ->
           failWrite(
               transaction,
@@ -454,7 +458,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     try {
       addFlush(new Flush(call.beginAttempt(nowNanos), call.getRecords(), true, null, nowNanos));
     } catch (RefusedException refusal) {
-      if (refusal.isRetriable()) {
+      // A quorum often returns before the deadline; disk space seldom does.
+      if (refusal.isRetriable() && refusal.getReason() != Unknown.Reason.DISK_FULL) {
         callsAwaitingRetry.addLast(call);
       } else {
         call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));

@@ -11,7 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * whether more may begin. Its lock is never held while other code runs, so admission never waits.
  */
 final class TransactionRegistry {
-  /** How long the event loop's last report of a quorum is believed if the loop stops reporting. */
-  private static final long QUORUM_REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Clock clock;
   private final UUID clusterId;
@@ -31,6 +29,7 @@ final class TransactionRegistry {
   private final long maxMemoryBytes;
   private final AtomicLong memoryBytes = new AtomicLong();
   private final AtomicLongArray quorumExpiryNanos;
+  private final AtomicIntegerArray diskFullFlags;
   private final AtomicLongArray logTimesMillis;
 
   /** Begun and not yet decided by the shard; holding the slot until then keeps sequences dense. */
@@ -52,6 +51,7 @@ final class TransactionRegistry {
     maxInFlightCount = config.getLong("max.in.flight.transactions");
     maxMemoryBytes = config.getLong("buffer.memory");
     quorumExpiryNanos = new AtomicLongArray(shardCount);
+    diskFullFlags = new AtomicIntegerArray(shardCount);
     logTimesMillis = new AtomicLongArray(shardCount);
     nextSequences = new long[shardCount];
   }
@@ -150,8 +150,10 @@ final class TransactionRegistry {
     return wasOpen;
   }
 
-  void reportQuorum(int shard, boolean hasQuorum, long nowNanos) {
-    quorumExpiryNanos.set(shard, hasQuorum ? nowNanos + QUORUM_REPORT_TIMEOUT_NANOS : 0);
+  /** Refusals start at {@code expiryNanos} exactly, however late the next report is. */
+  void reportShard(int shard, long expiryNanos, boolean diskFull) {
+    quorumExpiryNanos.set(shard, expiryNanos);
+    diskFullFlags.set(shard, diskFull ? 1 : 0);
   }
 
   void advanceLogTime(int shard, long logTimeMillis) {
@@ -205,6 +207,11 @@ final class TransactionRegistry {
       throw new RefusedException(
           Unknown.Reason.NO_QUORUM,
           "State log shard " + shard + " has shown no quorum in the last 2 s");
+    }
+    if (diskFullFlags.get(shard) != 0) {
+      throw new RefusedException(
+          Unknown.Reason.DISK_FULL,
+          "No majority of state log shard " + shard + " has free disk space");
     }
   }
 

@@ -19,6 +19,8 @@ public record Unknown(Handle handle, Reason reason, int attemptCount, String det
     TIMED_OUT,
     /** The state log, or a partition that the records need, has no quorum. */
     NO_QUORUM,
+    /** No majority of the state log, or of a partition that the records need, has disk space. */
+    DISK_FULL,
     /** The producer is at {@code max.in.flight.transactions} or {@code buffer.memory}. */
     OVERLOADED,
     /** Another producer opened the same {@code transactional.id}. */

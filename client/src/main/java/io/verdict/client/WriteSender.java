@@ -141,7 +141,7 @@ final class WriteSender {
 
   /** A broker's metadata may lag; a topic that was really deleted fails in the resend. */
   private static boolean isRetriable(ErrorCode error) {
-    return RequestTable.isRetriable(error)
+    return (RequestTable.isRetriable(error) && error != ErrorCode.DISK_FULL)
         || error == ErrorCode.OUT_OF_ORDER_WRITE
         || error == ErrorCode.UNKNOWN_TOPIC;
   }

@@ -9,6 +9,7 @@ public enum ErrorCode {
   NO_QUORUM,
   /** A queue is at its limit. */
   OVERLOADED,
+  /** No majority of the group has free disk space, so a prompt retry fails too. */
   DISK_FULL,
   INVALID_REQUEST,
   LIMIT_EXCEEDED,

@@ -186,7 +186,7 @@ final class ScriptedCluster implements ConnectionHandler {
   private void sendUpdates() {
     List<ControllerMessage.Leadership> leaderships =
         IntStream.rangeClosed(0, hasQuorum ? SHARD_COUNT : -1)
-            .mapToObj(groupId -> new ControllerMessage.Leadership(groupId, term, 0))
+            .mapToObj(groupId -> new ControllerMessage.Leadership(groupId, term, 0, false))
             .toList();
     byte[] snapshot = MetadataDelta.CODEC.encode(new MetadataDelta(metadata));
     for (Connection subscriber : subscribers) {

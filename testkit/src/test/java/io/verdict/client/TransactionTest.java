@@ -98,13 +98,13 @@ class TransactionTest extends SimulatedClientFixture {
   @Test
   void abortsWithinTheBoundWhileAWriteIsUnacknowledged() {
     cluster.errorInjector =
-        message -> message instanceof BrokerMessage.Write ? ErrorCode.DISK_FULL : ErrorCode.NONE;
+        message -> message instanceof BrokerMessage.Write ? ErrorCode.OVERLOADED : ErrorCode.NONE;
 
     Aborted aborted =
         (Aborted) awaitResult(producer.commitTransactionAsync(beginWithValue(producer, "a")));
 
     assertThat(aborted.reason()).isEqualTo(AbortReason.TIMED_OUT);
-    assertThat(aborted.detail()).contains("DISK_FULL");
+    assertThat(aborted.detail()).contains("OVERLOADED");
     assertThat(cluster.getRequests(CommitTransaction.class)).isEmpty();
   }
 

@@ -56,6 +56,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     int nodeId = NodeIdentity.NO_NODE;
     long term = -1;
     long quorumExpiryNanos;
+    boolean diskFull;
   }
 
   private final EventLoop loop;
@@ -169,6 +170,16 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.add(listener);
   }
 
+  /** Returns how much longer {@link #hasQuorum} holds for a shard without a new announcement. */
+  public long getRemainingQuorumNanos(int shardGroupId) {
+    return electedLeaders[shardGroupId].quorumExpiryNanos - loop.getActiveNanos();
+  }
+
+  /** Returns whether a shard's leader has announced that no majority has free disk space. */
+  public boolean isDiskFull(int shardGroupId) {
+    return electedLeaders[shardGroupId].diskFull;
+  }
+
   /** Returns the address and cause of the latest connection failure, for error messages. */
   public @Nullable String getLastConnectionError() {
     return lastConnectionError;
@@ -236,6 +247,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
       if (leadership.term() >= leader.term) {
+        leader.diskFull = leadership.diskFull();
         leader.quorumExpiryNanos =
             lastContactNanos
                 + QUORUM_EVIDENCE_NANOS

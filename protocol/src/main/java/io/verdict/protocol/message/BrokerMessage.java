@@ -29,8 +29,8 @@ public sealed interface BrokerMessage extends Message {
 
   /**
    * Answers {@link Write}. Without an error, the write is fsynced on a majority. NOT_LEADER,
-   * NO_QUORUM, OVERLOADED, DISK_FULL and OUT_OF_ORDER_WRITE are retriable. A refused write does not
-   * consume its sequence, so later ones are out of order until it is resent or abandoned.
+   * NO_QUORUM, OVERLOADED and OUT_OF_ORDER_WRITE are retriable. A refused write does not consume
+   * its sequence, so later ones are out of order until it is resent or abandoned.
    *
    * @param baseOffset the offset of the first record; -1 for a duplicate whose offset is forgotten
    */

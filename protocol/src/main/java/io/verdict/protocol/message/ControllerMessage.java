@@ -51,8 +51,9 @@ public sealed interface ControllerMessage extends Message {
    * The sender's leadership of the metadata log or of a shard.
    *
    * @param quorumAgeMillis how long ago a majority last confirmed it
+   * @param diskFull whether it refuses new work, because no majority has free disk space
    */
-  record Leadership(int groupId, long term, long quorumAgeMillis) {}
+  record Leadership(int groupId, long term, long quorumAgeMillis, boolean diskFull) {}
 
   /**
    * Advances a subscriber's metadata to {@code version}.

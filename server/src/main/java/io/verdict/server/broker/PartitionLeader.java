@@ -173,11 +173,26 @@ final class PartitionLeader {
   }
 
   private void acknowledgeDuplicate(WriteRequest request, long baseOffset) {
+    WriteCallback callback =
+        baseOffset != WriteCallback.UNKNOWN_OFFSET || !request.kind().isTransactional()
+            ? request.callback()
+            : (error, unknownOffset) ->
+                request.callback().onComplete(error, findOnlyOffset(request));
     if (pendingSequences.containsKey(request.getProducerId())) {
-      pendingWrites.add(new PendingWrite(lastWriteIndex, baseOffset, request.callback()));
+      pendingWrites.add(new PendingWrite(lastWriteIndex, baseOffset, callback));
     } else {
-      request.callback().onComplete(ErrorCode.NONE, baseOffset);
+      callback.onComplete(ErrorCode.NONE, baseOffset);
     }
+  }
+
+  /** Returns the offset of an applied write if it is the only one of its open transaction. */
+  private long findOnlyOffset(WriteRequest request) {
+    PartitionTransaction transaction = state.findTransaction(request.transactionId());
+    return transaction != null
+            && transaction.status == PartitionTransaction.Status.OPEN
+            && transaction.getBaseOffsets().length == 1
+        ? transaction.getFirstOffset()
+        : WriteCallback.UNKNOWN_OFFSET;
   }
 
   private void appendWrite(WriteRequest request, long sequence, @Nullable SequenceState previous) {

@@ -2,6 +2,7 @@ package io.verdict.server.controller;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.net.EventLoop;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeadershipRegistry {
   private static final long CONFIRMATION_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
 
-  private record Confirmation(long term, long timeNanos) {}
+  private record Confirmation(long term, long timeNanos, boolean diskFull) {}
 
   private final AtomicReferenceArray<@Nullable Confirmation> confirmations =
       new AtomicReferenceArray<>(GroupIds.FIRST_PARTITION);
@@ -32,8 +33,7 @@ public final class LeadershipRegistry {
   public Consumer<Replica> createListener(EventLoop loop) {
     return replica -> {
       // A new leader has just committed an entry, which shows its quorum.
-      recordConfirmation(
-          loop, replica, new Confirmation(replica.getTerm(), loop.getMonotonicNanos()));
+      recordConfirmation(loop, replica, createConfirmation(loop, replica, replica.getTerm()));
       gainListener.run();
     };
   }
@@ -49,10 +49,16 @@ public final class LeadershipRegistry {
       Confirmation confirmation = confirmations.get(groupId);
       if (confirmation != null) {
         long ageMillis = Math.max(0, nowNanos - confirmation.timeNanos) / 1_000_000;
-        leaderships.add(new Leadership(groupId, confirmation.term, ageMillis));
+        leaderships.add(
+            new Leadership(groupId, confirmation.term, ageMillis, confirmation.diskFull));
       }
     }
     return leaderships;
+  }
+
+  private static Confirmation createConfirmation(EventLoop loop, Replica replica, long term) {
+    return new Confirmation(
+        term, loop.getMonotonicNanos(), replica.getAppendError() == ErrorCode.DISK_FULL);
   }
 
   private void recordConfirmation(EventLoop loop, Replica replica, Confirmation confirmation) {
@@ -62,7 +68,7 @@ public final class LeadershipRegistry {
   }
 
   private void requestConfirmation(EventLoop loop, Replica replica, Confirmation previous) {
-    Confirmation next = new Confirmation(previous.term, loop.getMonotonicNanos());
+    Confirmation next = createConfirmation(loop, replica, previous.term);
     replica.confirmLeadership(
         confirmed -> {
           if (replica.isLeader() && replica.getTerm() == previous.term) {

@@ -39,6 +39,9 @@ public record CoordinatorConfig(
   /** More generations free disk space sooner, but each one adds a probe to every lookup. */
   private static final int KEY_GENERATION_COUNT = 4;
 
+  /** The retained log spans a few tables of log indexes at most, since few entries are smaller. */
+  private static final int SMALL_ENTRY_BYTES = 64;
+
   public CoordinatorConfig {
     checkPositive("keyRetention in seconds", keyRetention.toSeconds());
     checkPositive("resolveWindow in seconds", resolveWindow.toSeconds());
@@ -61,6 +64,11 @@ public record CoordinatorConfig(
   /** Returns the span of log time whose keys share a table and expire together. */
   long getKeyGenerationMillis() {
     return getKeyLifetimeMillis() / KEY_GENERATION_COUNT;
+  }
+
+  /** Returns the number of entries whose decisions' log indexes expire together. */
+  long getLogIndexesPerTable() {
+    return logRetentionBytes / SMALL_ENTRY_BYTES + 1;
   }
 
   private static long addDriftMargin(Duration duration) {

@@ -137,7 +137,7 @@ final class EpochEvictor {
     query = null;
     for (ProducerEpoch epoch : answered.candidates()) {
       if (answered.idleProducerIds().contains(epoch.getProducerId()) && isIdle(epoch)) {
-        closeEpoch(epoch);
+        log.closeEpoch(epoch);
       } else {
         renewProducer(epoch.getProducerId());
       }
@@ -156,14 +156,7 @@ final class EpochEvictor {
     epochs.sort(Comparator.comparingLong(ProducerEpoch::estimateOutcomeHeapBytes).reversed());
     for (int index = 0; heapBytes > MAX_OUTCOME_HEAP_BYTES; index++) {
       heapBytes -= epochs.get(index).estimateOutcomeHeapBytes();
-      closeEpoch(epochs.get(index));
-    }
-  }
-
-  private void closeEpoch(ProducerEpoch epoch) {
-    long producerId = epoch.getProducerId();
-    if (!log.hasUncommittedEpochChange(producerId)) {
-      log.appendEpochChange(producerId, new StateRecord.CloseEpoch(producerId, epoch.getEpoch()));
+      log.closeEpoch(epochs.get(index));
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.List;
  * state, so a change reaches every shard even if its requester or the leader fails.
  */
 final class EpochOutbox {
+  private static final long SKIPPED_NUMBERS = 1L << 32;
+
   private final ArrayDeque<EpochChange> changes = new ArrayDeque<>();
   private final Multiset<Long> producerIds = HashMultiset.create();
   private long propagatedNumber;
@@ -53,6 +55,12 @@ final class EpochOutbox {
     for (; propagatedNumber < number; propagatedNumber++) {
       producerIds.remove(changes.remove().producerId());
     }
+  }
+
+  /** Discards all changes, and continues beyond any number that another shard may have imported. */
+  void skipChanges() {
+    removeChangesThrough(getLastNumber());
+    propagatedNumber += SKIPPED_NUMBERS;
   }
 
   Image createImage() {

@@ -10,6 +10,7 @@ import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.Shards;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -113,6 +114,13 @@ final class EpochPropagator {
     }
     int homeShard = message.homeShard();
     long number = message.firstNumber();
+    if (number > appendedImportNumbers[homeShard] + 1) {
+      if (appendedImportNumbers[homeShard] > state.getImportedNumber(homeShard)) {
+        // An uncommitted import may open an epoch. The sender repeats its message.
+        return;
+      }
+      skipChanges(homeShard, number - 1);
+    }
     for (EpochChange change : message.changes()) {
       if (number++ == appendedImportNumbers[homeShard] + 1) {
         appendedImportNumbers[homeShard]++;
@@ -128,6 +136,20 @@ final class EpochPropagator {
                     homeShard,
                     state.getImportedNumber(homeShard),
                     state.getLogTimeMillis())));
+  }
+
+  /**
+   * Handles a gap in the numbers, which only a recovery of either shard causes. The missing changes
+   * may have fenced any epoch of {@code homeShard}, so all are closed.
+   */
+  private void skipChanges(int homeShard, long lastNumber) {
+    for (ProducerEpoch epoch : state.getOpenEpochs()) {
+      if (Shards.getHomeShard(epoch.getProducerId(), state.getShardCount()) == homeShard) {
+        log.closeEpoch(epoch);
+      }
+    }
+    appendedImportNumbers[homeShard] = lastNumber;
+    log.appendRecord(new StateRecord.SkipEpochChanges(homeShard, lastNumber));
   }
 
   private void runWaitingTasks() {

@@ -169,7 +169,8 @@ final class KeyManager {
   }
 
   private KeyStatus createStatus(long requestId, @Nullable KeyRecord record) {
-    long retentionMillis = config.keyRetention().toMillis();
+    long retentionMillis =
+        Math.min(config.keyRetention().toMillis(), state.getStoredKeyAgeMillis());
     if (record instanceof KeyRecord.Committed committed) {
       return new KeyStatus(
           requestId,

@@ -108,6 +108,14 @@ final class LeaderLog {
     appendRecord(record, index -> producersWithEpochChange.remove(producerId));
   }
 
+  /** Closes {@code epoch}, unless an uncommitted record already does. */
+  void closeEpoch(ProducerEpoch epoch) {
+    long producerId = epoch.getProducerId();
+    if (!hasUncommittedEpochChange(producerId)) {
+      appendEpochChange(producerId, new StateRecord.CloseEpoch(producerId, epoch.getEpoch()));
+    }
+  }
+
   /** While this is true, no decision for the producer may be appended: its epoch may be closing. */
   boolean hasUncommittedEpochChange(long producerId) {
     return !producersWithEpochChange.isEmpty() && producersWithEpochChange.contains(producerId);
@@ -150,7 +158,8 @@ final class LeaderLog {
     if (bufferedBatches.isEmpty()
         && appendedBatches.isEmpty()
         && getLogTimeMillis() - lastEntryLogTimeMillis >= LOG_TIME_INTERVAL_MILLIS
-        && getAdmissionError() == ErrorCode.NONE) {
+        // Also on a full disk, whose space only the expiry of keys may be able to free.
+        && getResolutionError() == ErrorCode.NONE) {
       bufferedBatches.add(new Batch());
     }
     if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty()) {
@@ -170,8 +179,7 @@ final class LeaderLog {
     if (!active || !replica.isLeader() || replica.getTerm() != term) {
       return;
     }
-    // During a leadership transfer the records stay buffered, in case the transfer fails.
-    while (!bufferedBatches.isEmpty() && replica.getAppendError() != ErrorCode.NOT_LEADER) {
+    while (!bufferedBatches.isEmpty()) {
       appendBatch(bufferedBatches.removeFirst());
     }
     if (!unconfirmedTasks.isEmpty()) {

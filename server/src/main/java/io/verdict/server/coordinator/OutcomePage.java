@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class OutcomePage {
   static final int SIZE = 1024;
 
-  /** The first commits of an epoch keep their log index, which covers short-lived producers. */
-  static final int INDEXED_COMMIT_COUNT = 64;
-
   private static final Decision COMMITTED_AT_UNKNOWN_INDEX = new Decision(null, null, 0);
 
   private final long pageNumber;
@@ -66,7 +63,7 @@ final class OutcomePage {
         decision.logIndex());
     decided.set(offset);
     decidedCount++;
-    if (!decision.isCommitted() || sequence < INDEXED_COMMIT_COUNT) {
+    if (!decision.isCommitted()) {
       details.put(offset, decision);
     }
   }

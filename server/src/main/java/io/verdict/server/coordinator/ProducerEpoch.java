@@ -5,6 +5,7 @@ import static io.verdict.protocol.InvariantViolation.check;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,11 @@ final class ProducerEpoch {
   private final String principal;
   private final Long2ObjectHashMap<OutcomePage> partialPages = new Long2ObjectHashMap<>();
   private final RangeSet<Long> storedPages = TreeRangeSet.create();
+  private final Long2ObjectHashMap<LogIndexBlock> partialBlocks = new Long2ObjectHashMap<>();
   private long lastActivityMillis;
+
+  /** The index of the entry that closed this epoch, or 0. */
+  private long closeLogIndex;
 
   /**
    * The stored form of an epoch, in a snapshot or after it closed.
@@ -37,7 +42,9 @@ final class ProducerEpoch {
       String principal,
       long lastActivityMillis,
       long[] storedPageRuns,
-      List<OutcomePage.Image> partialPages) {}
+      List<OutcomePage.Image> partialPages,
+      List<LogIndexBlock.Image> partialBlocks,
+      long closeLogIndex) {}
 
   ProducerEpoch(long producerId, int epoch, String principal, long logTimeMillis) {
     this.producerId = producerId;
@@ -55,6 +62,10 @@ final class ProducerEpoch {
     for (OutcomePage.Image page : image.partialPages()) {
       partialPages.put(page.pageNumber(), new OutcomePage(page));
     }
+    for (LogIndexBlock.Image block : image.partialBlocks()) {
+      partialBlocks.put(block.blockNumber(), new LogIndexBlock(block));
+    }
+    closeLogIndex = image.closeLogIndex();
   }
 
   long getProducerId() {
@@ -80,7 +91,48 @@ final class ProducerEpoch {
   /** Returns null if {@code sequence} is undecided or {@link #isStored}. */
   @Nullable Decision getHeapDecision(long sequence) {
     OutcomePage page = partialPages.get(OutcomePage.getPageNumber(sequence));
-    return page == null ? null : page.getDecision(sequence);
+    Decision decision = page == null ? null : page.getDecision(sequence);
+    if (decision == null || !decision.isCommitted()) {
+      return decision;
+    }
+    LogIndexBlock block = partialBlocks.get(LogIndexBlock.getBlockNumber(sequence));
+    return block == null ? decision : new Decision(null, null, block.getLogIndex(sequence));
+  }
+
+  /** Returns the decision of the transactions that were undecided when this epoch closed. */
+  Decision getFencedDecision() {
+    return new Decision(AbortReason.FENCED, null, closeLogIndex);
+  }
+
+  /** Returns the block that this index filled, which the caller must store, or else null. */
+  LogIndexBlock.@Nullable Image putLogIndex(long sequence, long logIndex) {
+    long blockNumber = LogIndexBlock.getBlockNumber(sequence);
+    LogIndexBlock block = partialBlocks.get(blockNumber);
+    if (block == null) {
+      block = new LogIndexBlock(blockNumber);
+      partialBlocks.put(blockNumber, block);
+    }
+    block.putLogIndex(sequence, logIndex);
+    if (!block.isFull()) {
+      return null;
+    }
+    partialBlocks.remove(blockNumber);
+    return block.createImage();
+  }
+
+  /** Closes this epoch at {@code logIndex}. Returns the blocks that the caller must store. */
+  List<LogIndexBlock.Image> closeEpoch(long logIndex) {
+    closeLogIndex = logIndex;
+    List<LogIndexBlock.Image> blocks = createBlockImages();
+    partialBlocks.clear();
+    return blocks;
+  }
+
+  private List<LogIndexBlock.Image> createBlockImages() {
+    return partialBlocks.values().stream()
+        .map(LogIndexBlock::createImage)
+        .sorted(Comparator.comparingLong(LogIndexBlock.Image::blockNumber))
+        .toList();
   }
 
   /** Returns whether {@code sequence} is decided and its page is in the store. */
@@ -126,7 +178,8 @@ final class ProducerEpoch {
   }
 
   long estimateOutcomeHeapBytes() {
-    long byteCount = 150L * storedPages.asRanges().size();
+    long byteCount =
+        150L * storedPages.asRanges().size() + LogIndexBlock.HEAP_BYTES * partialBlocks.size();
     for (OutcomePage page : partialPages.values()) {
       byteCount += page.estimateHeapBytes();
     }
@@ -144,6 +197,14 @@ final class ProducerEpoch {
       pages.add(page.createImage());
     }
     pages.sort(Comparator.comparingLong(OutcomePage.Image::pageNumber));
-    return new Image(producerId, epoch, principal, lastActivityMillis, runs.toLongArray(), pages);
+    return new Image(
+        producerId,
+        epoch,
+        principal,
+        lastActivityMillis,
+        runs.toLongArray(),
+        pages,
+        createBlockImages(),
+        closeLogIndex);
   }
 }

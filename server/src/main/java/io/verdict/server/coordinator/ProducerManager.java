@@ -116,10 +116,7 @@ final class ProducerManager {
       log.confirmLeadership(() -> completeOpen(request, createRefusal(message, error)));
       return;
     }
-    EpochId next =
-        latest != null
-            ? new EpochId(latest.producerId(), latest.epoch() + 1)
-            : allocateProducerId();
+    EpochId next = allocateEpoch(latest);
     Peer peer = request.connection().getPeer();
     String principal =
         peer.node() == null
@@ -151,9 +148,14 @@ final class ProducerManager {
     return ErrorCode.NONE;
   }
 
-  private EpochId allocateProducerId() {
+  /** A retired producer id may have had epochs that a recovery lost, so it gets no further one. */
+  private EpochId allocateEpoch(@Nullable EpochId latest) {
+    int epoch = latest == null ? 0 : latest.epoch() + 1;
+    if (latest != null && latest.producerId() > state.getLastRetiredProducerId()) {
+      return new EpochId(latest.producerId(), epoch);
+    }
     lastProducerId += state.getShardCount();
-    return new EpochId(lastProducerId, 0);
+    return new EpochId(lastProducerId, epoch);
   }
 
   private void completeAfterPropagation(OpenRequest request, EpochId id) {
@@ -228,9 +230,8 @@ final class ProducerManager {
     Peer peer = connection.getPeer();
     if (epoch != null
         && (peer.node() != null || peer.principal().equals(epoch.getPrincipal()))
-        && !log.hasUncommittedEpochChange(producerId)
         && log.getResolutionError() == ErrorCode.NONE) {
-      log.appendEpochChange(producerId, new StateRecord.CloseEpoch(producerId, message.epoch()));
+      log.closeEpoch(epoch);
     }
   }
 

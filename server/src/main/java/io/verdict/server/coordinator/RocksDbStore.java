@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.verdict.server.runtime.Disk.DiskFullException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -26,6 +29,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -43,15 +47,15 @@ final class RocksDbStore implements KeyValueStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
   private static final Duration DISK_SPACE_POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** Opening writes a manifest and an options file. */
-  private static final long OPEN_SPACE_BYTES = 1L << 20;
+  /** Opening, and each change to the set of tables, writes the manifest and an options file. */
+  private static final long METADATA_SPACE_BYTES = 1L << 20;
 
   /** Above a full write buffer, and below the free space that the node's storage keeps. */
   private static final long FLUSH_SPACE_BYTES = 128L << 20;
 
   private final Path directory;
   private final ColumnFamilyOptions tableOptions;
-  private final RocksDB database;
+  private final DBOptions databaseOptions;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final NavigableMap<Long, ColumnFamilyHandle> tables = new ConcurrentSkipListMap<>();
@@ -59,23 +63,25 @@ final class RocksDbStore implements KeyValueStore {
   /** Operations share it; releasing native handles excludes them. */
   private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
+  private volatile RocksDB database;
   private boolean closed;
 
   @FunctionalInterface
   private interface Operation<T> {
-    T run() throws RocksDBException;
+    T run() throws RocksDBException, IOException;
   }
 
   RocksDbStore(Path directory, DBOptions databaseOptions, ColumnFamilyOptions tableOptions)
       throws IOException {
     this.directory = directory;
+    this.databaseOptions = databaseOptions;
     this.tableOptions = tableOptions;
     createDurableDirectory(directory.toAbsolutePath());
-    waitForDiskSpace(OPEN_SPACE_BYTES);
-    database = runLocked(handleLock.writeLock(), () -> openDatabase(databaseOptions));
+    waitForDiskSpace(METADATA_SPACE_BYTES);
+    database = runLocked(handleLock.writeLock(), this::openDatabase);
   }
 
-  private RocksDB openDatabase(DBOptions databaseOptions) throws RocksDBException {
+  private RocksDB openDatabase() throws RocksDBException {
     try (Options options = new Options()) {
       List<byte[]> names =
           Files.exists(directory.resolve("CURRENT"))
@@ -114,23 +120,28 @@ final class RocksDbStore implements KeyValueStore {
 
   @Override
   public void putEntries(long tableId, List<Entry> entries) throws IOException {
-    runLocked(
-        handleLock.readLock(),
+    runWrite(
         () -> {
-          ColumnFamilyHandle table = openTable(tableId);
-          try (WriteBatch batch = new WriteBatch()) {
-            for (Entry entry : entries) {
-              batch.put(table, entry.key(), entry.value());
-            }
-            database.write(writeOptions, batch);
-          }
+          writeBatch(tableId, entries);
           return true;
         });
   }
 
-  private synchronized ColumnFamilyHandle openTable(long tableId) throws RocksDBException {
+  private void writeBatch(long tableId, List<Entry> entries) throws RocksDBException, IOException {
+    ColumnFamilyHandle table = openTable(tableId);
+    try (WriteBatch batch = new WriteBatch()) {
+      for (Entry entry : entries) {
+        batch.put(table, entry.key(), entry.value());
+      }
+      database.write(writeOptions, batch);
+    }
+  }
+
+  private synchronized ColumnFamilyHandle openTable(long tableId)
+      throws RocksDBException, IOException {
     ColumnFamilyHandle table = tables.get(tableId);
     if (table == null) {
+      checkMetadataSpace();
       table =
           database.createColumnFamily(
               new ColumnFamilyDescriptor(Long.toString(tableId).getBytes(UTF_8), tableOptions));
@@ -159,26 +170,27 @@ final class RocksDbStore implements KeyValueStore {
   public List<Entry> scanEntries(long tableId, byte[] firstKey, int maxBytes) throws IOException {
     return runLocked(
         handleLock.readLock(),
-        () -> {
-          List<Entry> entries = new ArrayList<>();
-          ColumnFamilyHandle table = tables.get(tableId);
-          if (table == null) {
-            return entries;
-          }
-          try (ReadOptions options = new ReadOptions().setFillCache(false);
-              RocksIterator iterator = database.newIterator(table, options)) {
-            long byteCount = 0;
-            for (iterator.seek(firstKey);
-                iterator.isValid() && byteCount < maxBytes;
-                iterator.next()) {
-              Entry entry = new Entry(iterator.key(), iterator.value());
-              entries.add(entry);
-              byteCount += entry.key().length + entry.value().length;
-            }
-            iterator.status();
-          }
-          return entries;
-        });
+        () -> scanTable(tableId, ReadTier.READ_ALL_TIER, firstKey, maxBytes));
+  }
+
+  private List<Entry> scanTable(long tableId, ReadTier tier, byte[] firstKey, long maxBytes)
+      throws RocksDBException {
+    List<Entry> entries = new ArrayList<>();
+    ColumnFamilyHandle table = tables.get(tableId);
+    if (table == null) {
+      return entries;
+    }
+    try (ReadOptions options = new ReadOptions().setFillCache(false).setReadTier(tier);
+        RocksIterator iterator = database.newIterator(table, options)) {
+      long byteCount = 0;
+      for (iterator.seek(firstKey); iterator.isValid() && byteCount < maxBytes; iterator.next()) {
+        Entry entry = new Entry(iterator.key(), iterator.value());
+        entries.add(entry);
+        byteCount += entry.key().length + entry.value().length;
+      }
+      iterator.status();
+    }
+    return entries;
   }
 
   @Override
@@ -186,6 +198,7 @@ final class RocksDbStore implements KeyValueStore {
     runLocked(
         handleLock.readLock(),
         () -> {
+          checkMetadataSpace();
           database.setOptions(
               openTable(tableId),
               MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(1).build());
@@ -198,9 +211,11 @@ final class RocksDbStore implements KeyValueStore {
     runLocked(
         handleLock.writeLock(),
         () -> {
-          ColumnFamilyHandle table = tables.remove(tableId);
+          ColumnFamilyHandle table = tables.get(tableId);
           if (table != null) {
+            checkMetadataSpace();
             database.dropColumnFamily(table);
+            tables.remove(tableId);
             handles.removeIf(handle -> handle == table);
             table.close();
           }
@@ -211,8 +226,7 @@ final class RocksDbStore implements KeyValueStore {
   @Override
   public void flushWrites() throws IOException {
     waitForDiskSpace(FLUSH_SPACE_BYTES);
-    runLocked(
-        handleLock.readLock(),
+    runWrite(
         () -> {
           try (FlushOptions options =
               new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
@@ -224,31 +238,82 @@ final class RocksDbStore implements KeyValueStore {
         });
   }
 
+  /** Runs {@code operation}, and once more in a reopened database if space has returned. */
+  private void runWrite(Operation<Boolean> operation) throws IOException {
+    RocksDB failed = database;
+    try {
+      runLocked(handleLock.readLock(), operation);
+    } catch (DiskFullException full) {
+      if (getUsableBytes() < FLUSH_SPACE_BYTES) {
+        throw full;
+      }
+      runLocked(handleLock.writeLock(), () -> database.equals(failed) && reopenDatabase());
+      runLocked(handleLock.readLock(), operation);
+    }
+  }
+
+  /**
+   * After running out of space, RocksDB refuses writes until it is reopened. Without its
+   * write-ahead log that discards the write buffers, so they are copied.
+   */
+  private boolean reopenDatabase() throws RocksDBException, IOException {
+    LOG.warn("Reopening {}, which ran out of disk space", directory);
+    Map<Long, List<Entry>> unflushed = new TreeMap<>();
+    for (long tableId : tables.keySet()) {
+      unflushed.put(
+          tableId, scanTable(tableId, ReadTier.MEMTABLE_TIER, new byte[0], Long.MAX_VALUE));
+    }
+    closeDatabase();
+    try {
+      database = openDatabase();
+      closed = false;
+      for (Map.Entry<Long, List<Entry>> table : unflushed.entrySet()) {
+        writeBatch(table.getKey(), table.getValue());
+      }
+    } catch (RocksDBException | DiskFullException failure) {
+      // Writes are missing, so no read may follow. The next start replays the state log.
+      closeDatabase();
+      throw new IOException("Cannot reopen the key-value store " + directory, failure);
+    }
+    return true;
+  }
+
+  private void closeDatabase() {
+    closed = true;
+    handles.forEach(ColumnFamilyHandle::close);
+    handles.clear();
+    database.close();
+  }
+
   void close() {
     handleLock.writeLock().lock();
     try {
-      closed = true;
-      handles.forEach(ColumnFamilyHandle::close);
-      database.close();
+      closeDatabase();
       writeOptions.close();
     } finally {
       handleLock.writeLock().unlock();
     }
   }
 
-  /**
-   * After a flush has run out of space, RocksDB refuses writes until it is reopened, which takes a
-   * restart and a replay of the state log. So a flush does not start on a full disk.
-   */
+  /** A change of tables that runs out of space may still take effect, so it is not attempted. */
+  private void checkMetadataSpace() throws IOException {
+    if (getUsableBytes() < METADATA_SPACE_BYTES) {
+      throw new DiskFullException("No space to change the tables in " + directory);
+    }
+  }
+
+  /** A flush that runs out of space makes RocksDB refuse writes, so none starts on a full disk. */
   private void waitForDiskSpace(long requiredBytes) throws IOException {
-    for (int attempt = 0;
-        Files.getFileStore(directory).getUsableSpace() < requiredBytes;
-        attempt++) {
+    for (int attempt = 0; getUsableBytes() < requiredBytes; attempt++) {
       if (attempt == 0) {
         LOG.warn("Waiting for {} bytes of disk space for {}", requiredBytes, directory);
       }
       Uninterruptibles.sleepUninterruptibly(DISK_SPACE_POLL_INTERVAL);
     }
+  }
+
+  private long getUsableBytes() throws IOException {
+    return Files.getFileStore(directory).getUsableSpace();
   }
 
   private <T> T runLocked(Lock lock, Operation<T> operation) throws IOException {
@@ -259,13 +324,24 @@ final class RocksDbStore implements KeyValueStore {
       }
       return operation.run();
     } catch (RocksDBException e) {
-      String message = "The key-value store " + directory + " failed: " + e.getMessage();
-      Status status = e.getStatus();
-      throw status != null && status.getCode() == Status.Code.Corruption
-          ? new CorruptStoreException(message, e)
-          : new IOException(message, e);
+      throw translateFailure(e);
     } finally {
       lock.unlock();
     }
+  }
+
+  private IOException translateFailure(RocksDBException failure) {
+    String message = "The key-value store " + directory + " failed: " + failure.getMessage();
+    Status status = failure.getStatus();
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+      return new DiskFullException(message);
+    }
+    // RocksJava has no constant for the subcode PathNotFound.
+    boolean isCorrupt =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || message.contains("No such file or directory");
+    return isCorrupt
+        ? new CorruptStoreException(message, failure)
+        : new IOException(message, failure);
   }
 }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -16,6 +18,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -43,6 +46,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final RecoveryBlocker recoveryBlocker = new RecoveryBlocker();
   private final CompactionOptionsUniversal compaction;
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions tableOptions;
@@ -63,6 +67,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     databaseOptions =
         new DBOptions()
             .setCreateIfMissing(true)
+            .setListeners(List.of(recoveryBlocker))
             .setWriteBufferManager(writeBuffers)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
@@ -107,7 +112,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     RocksDbStore store =
         new RocksDbStore(directory.resolve("shard-" + shard), databaseOptions, tableOptions);
     stores.add(store);
-    return store;
+    return new FullDiskBuffer(store);
   }
 
   /** Closes every store without flushing it. Later calls to a store throw an IOException. */
@@ -118,8 +123,25 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     tableOptions.close();
     databaseOptions.close();
     compaction.close();
+    recoveryBlocker.close();
     filter.close();
     writeBuffers.close();
     cache.close();
+  }
+
+  /**
+   * Turns off RocksDB's automatic recovery from a full disk, which can fail forever or deadlock.
+   * {@link RocksDbStore} reopens the database instead. For a failed flush, RocksJava cannot decode
+   * the reason; it then prints an exception, and also answers false.
+   */
+  private static final class RecoveryBlocker extends AbstractEventListener {
+    RecoveryBlocker() {
+      super(EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+    }
+
+    @Override
+    public boolean onErrorRecoveryBegin(BackgroundErrorReason reason, Status error) {
+      return false;
+    }
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** This node's replica of one shard of the state log. */
 final class Shard implements StateMachine {
 
+  private static final List<StateRecord> RECOVERY_RECORDS = List.of(new StateRecord.RecoverShard());
+
   private final LoopContext context;
   private final Replica replica;
   private final ShardStore store;
@@ -23,6 +25,9 @@ final class Shard implements StateMachine {
   private final Consumer<Replica> leadershipListener;
   private ShardState state;
   private @Nullable ShardLeader leader;
+
+  /** Set from {@link #prepareRecovery} until a {@link StateRecord.RecoverShard} is applied. */
+  private boolean recoveryPending;
 
   Shard(
       LoopContext context,
@@ -54,6 +59,11 @@ final class Shard implements StateMachine {
     return state.getLogTimeMillis();
   }
 
+  /** Makes this replica log a recovery before it next leads, unless another one does. */
+  void prepareRecovery() {
+    recoveryPending = true;
+  }
+
   void handleRequest(TransactionRequest request) {
     if (leader != null) {
       leader.transactions().handleRequest(request);
@@ -67,13 +77,14 @@ final class Shard implements StateMachine {
             && request.getAccessError(epoch.getPrincipal(), context.authorizer()) == ErrorCode.NONE;
     Decision decision = epoch != null && readable ? epoch.getHeapDecision(id.sequence()) : null;
     if (decision != null) {
-      request.requester().sendDecision(id, decision, getLogTimeMillis());
+      request.sendDecision(decision, store, getLogTimeMillis());
     } else {
       request.requester().sendUndecided(id, ErrorCode.NOT_LEADER, getLogTimeMillis());
     }
   }
 
   void onTick() {
+    store.setLogBaseIndex(replica.getLog().getBaseIndex());
     store.submitBatchIfIdle();
     if (leader != null) {
       leader.onTick();
@@ -101,9 +112,15 @@ final class Shard implements StateMachine {
     if (leader != null && leader.log().getTerm() != term) {
       onLeadershipLost();
     }
-    state.applyEntry(index, StateLogEntry.decodePayload(payload));
+    StateLogEntry entry = StateLogEntry.decodePayload(payload);
+    state.applyEntry(index, entry);
     if (leader != null) {
       leader.onEntryApplied(index);
+    } else if (entry.records().equals(RECOVERY_RECORDS)) {
+      recoveryPending = false;
+      if (replica.isLeader()) {
+        startTerm();
+      }
     }
   }
 
@@ -121,6 +138,15 @@ final class Shard implements StateMachine {
   @Override
   public void onLeadershipGained() {
     onLeadershipLost();
+    if (recoveryPending) {
+      replica.appendEntry(
+          new StateLogEntry(getLogTimeMillis(), 0, 0, RECOVERY_RECORDS).encodePayload());
+    } else {
+      startTerm();
+    }
+  }
+
+  private void startTerm() {
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, config);
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);

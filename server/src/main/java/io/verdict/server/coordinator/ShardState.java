@@ -4,13 +4,13 @@ import static io.verdict.protocol.InvariantViolation.check;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
-import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * in the same way on every replica.
  */
 final class ShardState {
-  /** The decision of every transaction that was undecided when its epoch closed. */
-  static final Decision FENCED = new Decision(AbortReason.FENCED, null, 0);
 
   private static final VersionedCodec<Image> CODEC = new VersionedCodec<>(Image.class, 1);
+
+  /** Far more than a replica can lag by, and small against the 32 bits of a Kafka producer id. */
+  private static final long SKIPPED_PRODUCER_IDS = 1 << 24;
 
   private final int shard;
   private final int shardCount;
@@ -36,6 +37,7 @@ final class ShardState {
   private long keyHorizonMillis;
   private long handleHorizonMillis;
   private long lastProducerId;
+  private long lastRetiredProducerId;
 
   /**
    * A snapshot.
@@ -49,6 +51,7 @@ final class ShardState {
       long keyHorizonMillis,
       long handleHorizonMillis,
       long lastProducerId,
+      long lastRetiredProducerId,
       long[] importedNumbers,
       EpochOutbox.Image outbox,
       List<ProducerEpoch.Image> openEpochs) {}
@@ -67,6 +70,7 @@ final class ShardState {
                 0,
                 0,
                 shard,
+                -1,
                 new long[shardCount],
                 new EpochOutbox.Image(0, List.of()),
                 List.of());
@@ -75,6 +79,7 @@ final class ShardState {
     keyHorizonMillis = image.keyHorizonMillis();
     handleHorizonMillis = image.handleHorizonMillis();
     lastProducerId = image.lastProducerId();
+    lastRetiredProducerId = image.lastRetiredProducerId();
     importedNumbers = image.importedNumbers();
     outbox = new EpochOutbox(image.outbox());
     for (ProducerEpoch.Image epoch : image.openEpochs()) {
@@ -96,6 +101,7 @@ final class ShardState {
             keyHorizonMillis,
             handleHorizonMillis,
             lastProducerId,
+            lastRetiredProducerId,
             importedNumbers,
             outbox.createImage(),
             epochs));
@@ -147,9 +153,27 @@ final class ShardState {
       if (epoch != null) {
         epoch.recordActivity(getLogTimeMillis());
       }
+    } else if (record instanceof StateRecord.SkipEpochChanges skip) {
+      importedNumbers[skip.homeShard()] = skip.lastNumber();
+    } else if (record instanceof StateRecord.RecoverShard) {
+      applyRecovery();
     } else {
       throw new InvariantViolation("Unhandled state record: " + record);
     }
+  }
+
+  /** Abandons the numbers that lost entries may have used, and the epochs they may have fenced. */
+  private void applyRecovery() {
+    lastProducerId += SKIPPED_PRODUCER_IDS / shardCount * shardCount;
+    lastRetiredProducerId = lastProducerId;
+    outbox.skipChanges();
+    // The map's order differs between replicas, and the outbox must not.
+    openEpochs.values().stream()
+        .sorted(Comparator.comparingLong(ProducerEpoch::getProducerId))
+        .toList()
+        .forEach(
+            epoch ->
+                applyEpochChange(new EpochChange(epoch.getProducerId(), epoch.getEpoch(), null)));
   }
 
   private void applyDecision(TransactionId id, Decision decision) {
@@ -161,6 +185,10 @@ final class ShardState {
     OutcomePage.Image fullPage = epoch.putDecision(id.sequence(), decision);
     if (fullPage != null) {
       store.queueWrite(schema -> schema.putPage(id.producerId(), id.epoch(), fullPage));
+    }
+    LogIndexBlock.Image fullBlock = epoch.putLogIndex(id.sequence(), lastEntryIndex);
+    if (fullBlock != null) {
+      store.putLogIndexes(id.producerId(), id.epoch(), fullBlock, lastEntryIndex);
     }
   }
 
@@ -177,6 +205,9 @@ final class ShardState {
           "Epoch does not increase: producerId=%d, epoch=%d",
           producerId,
           change.epoch());
+      for (LogIndexBlock.Image block : previous.closeEpoch(lastEntryIndex)) {
+        store.putLogIndexes(producerId, previous.getEpoch(), block, lastEntryIndex);
+      }
       ProducerEpoch.Image image = previous.createImage();
       store.queueWrite(schema -> schema.putClosedEpoch(image));
     }
@@ -234,6 +265,16 @@ final class ShardState {
 
   long[] getLogTimesMillis() {
     return logTimesMillis.clone();
+  }
+
+  /** Returns the age up to which keys are stored, which an earlier, shorter retention may limit. */
+  long getStoredKeyAgeMillis() {
+    return keyHorizonMillis == 0 ? Long.MAX_VALUE : getLogTimeMillis() - keyHorizonMillis;
+  }
+
+  /** Returns the highest producer id that was retired by a recovery, or a negative number. */
+  long getLastRetiredProducerId() {
+    return lastRetiredProducerId;
   }
 
   long getHandleHorizonMillis() {

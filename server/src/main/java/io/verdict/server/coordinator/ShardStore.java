@@ -33,6 +33,7 @@ final class ShardStore implements StateMachine.ExternalState {
   private final Worker worker;
   private final Worker maintenanceWorker;
   private final long keyGenerationMillis;
+  private final long logIndexesPerTable;
   private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
 
   /** Set by the worker's first task. */
@@ -44,6 +45,7 @@ final class ShardStore implements StateMachine.ExternalState {
   private int pendingQueryCount;
   private long appliedIndex;
   private long keyHorizonMillis;
+  private long logBaseIndex;
 
   /** A read that runs on the worker. */
   @FunctionalInterface
@@ -82,6 +84,7 @@ final class ShardStore implements StateMachine.ExternalState {
     this.worker = workers.createWorker("shard-" + shard + "-store");
     this.maintenanceWorker = workers.createWorker("shard-" + shard + "-maintenance");
     this.keyGenerationMillis = config.getKeyGenerationMillis();
+    this.logIndexesPerTable = config.getLogIndexesPerTable();
     worker.submit(
         () -> {
           KeyValueStore tables = stores.openStore(shard);
@@ -93,6 +96,11 @@ final class ShardStore implements StateMachine.ExternalState {
   void setApplied(long index, long keyHorizonMillis) {
     this.appliedIndex = index;
     this.keyHorizonMillis = keyHorizonMillis;
+  }
+
+  /** Declares that the log no longer holds the entries up to {@code index}. */
+  void setLogBaseIndex(long index) {
+    logBaseIndex = index;
   }
 
   /** Halts the node if the store lacks entries, since it would report committed keys as unused. */
@@ -113,6 +121,12 @@ final class ShardStore implements StateMachine.ExternalState {
   void putExpiringKey(String key, KeyRecord record, long logTimeMillis) {
     long tableId = (logTimeMillis / keyGenerationMillis + 1) * keyGenerationMillis;
     queueWrite(schema -> schema.putKey(tableId, key, record));
+  }
+
+  /** Stores {@code block} for as long as the log holds the entry at {@code logIndex}. */
+  void putLogIndexes(long producerId, int epoch, LogIndexBlock.Image block, long logIndex) {
+    long endLogIndex = (logIndex / logIndexesPerTable + 1) * logIndexesPerTable;
+    queueWrite(schema -> schema.putLogIndexes(endLogIndex, producerId, epoch, block));
   }
 
   void putPermanentKey(String key, KeyRecord record) {
@@ -166,9 +180,10 @@ final class ShardStore implements StateMachine.ExternalState {
   void submitBatch() {
     Batch submitted = batch;
     long horizonMillis = keyHorizonMillis;
+    long baseIndex = logBaseIndex;
     batch = new Batch();
     submittedBatches.add(submitted);
-    worker.submit(() -> executeBatch(submitted, horizonMillis));
+    worker.submit(() -> executeBatch(submitted, horizonMillis, baseIndex));
   }
 
   /** Submits the queued operations, unless the worker is busy. */
@@ -191,12 +206,13 @@ final class ShardStore implements StateMachine.ExternalState {
     }
   }
 
-  private void executeBatch(Batch submitted, long horizonMillis) throws IOException {
+  private void executeBatch(Batch submitted, long horizonMillis, long baseIndex)
+      throws IOException {
     StoreSchema schema = getSchema();
     for (Consumer<StoreSchema> write : submitted.writes) {
       write.accept(schema);
     }
-    schema.completeWrites(horizonMillis);
+    schema.completeWrites(horizonMillis, baseIndex);
     @Nullable KeyRecord[] keyRecords = schema.getKeys(submitted.keys);
     List<Runnable> queryCallbacks = new ArrayList<>(submitted.queries.size());
     for (Query<Runnable> query : submitted.queries) {

@@ -57,4 +57,15 @@ public sealed interface StateRecord {
   /** Restarts a producer's idle timeout. */
   @Tag(9)
   record RenewProducer(long producerId) implements StateRecord {}
+
+  /**
+   * Marks that {@code verdict recover} may have lost entries before this one. It closes every epoch
+   * and retires every producer id of this shard.
+   */
+  @Tag(10)
+  record RecoverShard() implements StateRecord {}
+
+  /** Gives up the changes of another shard up to {@code lastNumber}, which a recovery lost. */
+  @Tag(11)
+  record SkipEpochChanges(int homeShard, long lastNumber) implements StateRecord {}
 }

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Except for the complete index, a record never changes once written, so replaying entries and
  * merging another replica's records are safe in any order. A committed key is in the table of its
- * generation, whose id is the log time at which the generation ends. All else is permanent.
+ * generation, whose id is the log time at which the generation ends. A {@link LogIndexBlock} is in
+ * a table whose id is the negated log index at which it ends; such tables are not copied, since
+ * replaying the log restores them. All else is permanent.
  */
 final class StoreSchema {
   static final long PERMANENT_TABLE_ID = Long.MAX_VALUE;
@@ -41,10 +43,13 @@ final class StoreSchema {
   private static final byte OPEN_REQUEST = 4;
   private static final byte NAMED_EPOCH = 5;
   private static final byte TRANSACTIONAL_ID = 6;
+  private static final byte LOG_INDEX_BLOCK = 7;
 
   private static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
   private static final VersionedCodec<OutcomePage.Image> PAGE_CODEC =
       new VersionedCodec<>(OutcomePage.Image.class, 1);
+  private static final VersionedCodec<LogIndexBlock.Image> BLOCK_CODEC =
+      new VersionedCodec<>(LogIndexBlock.Image.class, 1);
   private static final VersionedCodec<ProducerEpoch.Image> EPOCH_CODEC =
       new VersionedCodec<>(ProducerEpoch.Image.class, 1);
   private static final VersionedCodec<EpochId> EPOCH_ID_CODEC =
@@ -74,8 +79,15 @@ final class StoreSchema {
   void putPage(long producerId, int epoch, OutcomePage.Image page) {
     bufferWrite(
         PERMANENT_TABLE_ID,
-        createPageKey(producerId, epoch, page.pageNumber()),
+        createRangeKey(OUTCOME_PAGE, producerId, epoch, page.pageNumber()),
         PAGE_CODEC.encode(page));
+  }
+
+  void putLogIndexes(long endLogIndex, long producerId, int epoch, LogIndexBlock.Image block) {
+    bufferWrite(
+        -endLogIndex,
+        createRangeKey(LOG_INDEX_BLOCK, producerId, epoch, block.blockNumber()),
+        BLOCK_CODEC.encode(block));
   }
 
   void putClosedEpoch(ProducerEpoch.Image image) {
@@ -99,9 +111,10 @@ final class StoreSchema {
   }
 
   /**
-   * Writes the buffered records, and drops the generations that end by {@code keyHorizonMillis}.
+   * Writes the buffered records. Drops the generations that end by {@code keyHorizonMillis}, and
+   * the log indexes that end by {@code logBaseIndex}.
    */
-  void completeWrites(long keyHorizonMillis) throws IOException {
+  void completeWrites(long keyHorizonMillis, long logBaseIndex) throws IOException {
     long previousGenerationId = latestGenerationId;
     for (Map.Entry<Long, List<KeyValueStore.Entry>> writes : writesByTable.entrySet()) {
       long tableId = writes.getKey();
@@ -112,7 +125,11 @@ final class StoreSchema {
     }
     writesByTable.clear();
     for (long tableId : store.getTableIds()) {
-      if (tableId <= keyHorizonMillis) {
+      if (holdsLogIndexes(tableId)) {
+        if (-tableId <= logBaseIndex) {
+          store.dropTable(tableId);
+        }
+      } else if (tableId <= keyHorizonMillis) {
         store.dropTable(tableId);
       } else if (latestGenerationId > previousGenerationId && tableId < latestGenerationId) {
         store.sealTable(tableId);
@@ -131,6 +148,9 @@ final class StoreSchema {
       storeKeys.add(createDigestKey(IDEMPOTENCY_KEY, key, 0).array());
     }
     for (long tableId : store.getTableIds()) {
+      if (holdsLogIndexes(tableId)) {
+        continue;
+      }
       List<byte @Nullable []> values = store.getValues(tableId, storeKeys);
       for (int index = 0; index < records.length; index++) {
         byte[] value = values.get(index);
@@ -142,10 +162,33 @@ final class StoreSchema {
     return records;
   }
 
+  /** Returns the log index of a decision whose block is not on the heap, or 0 if it has expired. */
+  long getLogIndex(TransactionId id) throws IOException {
+    byte[] key =
+        createRangeKey(
+            LOG_INDEX_BLOCK,
+            id.producerId(),
+            id.epoch(),
+            LogIndexBlock.getBlockNumber(id.sequence()));
+    for (long tableId : store.getTableIds()) {
+      byte[] value =
+          holdsLogIndexes(tableId) ? store.getValues(tableId, List.of(key)).get(0) : null;
+      if (value != null) {
+        return new LogIndexBlock(BLOCK_CODEC.decode(value)).getLogIndex(id.sequence());
+      }
+    }
+    return 0;
+  }
+
+  private static boolean holdsLogIndexes(long tableId) {
+    return tableId < 0;
+  }
+
   /** Returns the decision of a transaction whose page is known to be stored. */
   Decision getStoredDecision(TransactionId id) throws IOException {
     byte[] key =
-        createPageKey(id.producerId(), id.epoch(), OutcomePage.getPageNumber(id.sequence()));
+        createRangeKey(
+            OUTCOME_PAGE, id.producerId(), id.epoch(), OutcomePage.getPageNumber(id.sequence()));
     OutcomePage page = cachedPages.get(ByteBuffer.wrap(key));
     if (page == null) {
       byte[] value = getPermanentValue(key);
@@ -168,7 +211,7 @@ final class StoreSchema {
       return Optional.of(getStoredDecision(id));
     }
     Decision decision = epoch.getHeapDecision(id.sequence());
-    return Optional.of(decision != null ? decision : ShardState.FENCED);
+    return Optional.of(decision != null ? decision : epoch.getFencedDecision());
   }
 
   @Nullable ProducerEpoch getClosedEpoch(long producerId, int epoch) throws IOException {
@@ -240,12 +283,12 @@ final class StoreSchema {
     return store.getValues(PERMANENT_TABLE_ID, List.of(key)).get(0);
   }
 
-  private static byte[] createPageKey(long producerId, int epoch, long pageNumber) {
+  private static byte[] createRangeKey(byte type, long producerId, int epoch, long number) {
     return ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES + Long.BYTES)
-        .put(OUTCOME_PAGE)
+        .put(type)
         .putLong(producerId)
         .putInt(epoch)
-        .putLong(pageNumber)
+        .putLong(number)
         .array();
   }
 

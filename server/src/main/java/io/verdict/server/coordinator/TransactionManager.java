@@ -246,7 +246,10 @@ final class TransactionManager {
 
   /** A deposed leader lacks its successor's entries, so it must not report what it cannot find. */
   private void reportAbsence(TransactionRequest request, ErrorCode absence, boolean confirmed) {
-    if (confirmed) {
+    if (confirmed && request.requester().isPartition() && request.abortReason() != null) {
+      // A broker stores writes of issued epochs only, so a recovery has lost this one.
+      request.requester().sendDecision(request.id(), new Decision(AbortReason.FENCED, null, 0), 0);
+    } else if (confirmed) {
       sendUndecided(request, absence);
     } else if (log.getResolutionError() != ErrorCode.NONE) {
       sendUndecided(request, log.getResolutionError());
@@ -301,7 +304,7 @@ final class TransactionManager {
     if (log.hasUncommittedEpochChange(id.producerId())) {
       log.runAfterCommit(() -> prepareDecision(pending));
     } else if (state.getOpenEpoch(id.producerId(), id.epoch()) == null) {
-      completeDecision(pending, ShardState.FENCED);
+      completeDecision(pending, new Decision(AbortReason.FENCED, null, 0));
     } else if (abortReason != null) {
       appendAbort(pending, abortReason, null);
     } else if (keyRecord instanceof KeyRecord.Committed committed) {
@@ -353,11 +356,8 @@ final class TransactionManager {
 
   private void closeEpochIfFragmented(TransactionId id) {
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
-    if (epoch != null
-        && epoch.getPartialPageCount() > MAX_PARTIAL_PAGES_PER_EPOCH
-        && !log.hasUncommittedEpochChange(id.producerId())) {
-      log.appendEpochChange(
-          id.producerId(), new StateRecord.CloseEpoch(id.producerId(), id.epoch()));
+    if (epoch != null && epoch.getPartialPageCount() > MAX_PARTIAL_PAGES_PER_EPOCH) {
+      log.closeEpoch(epoch);
     }
   }
 
@@ -379,7 +379,7 @@ final class TransactionManager {
 
   /** Answers a repeated request. The leader that decided may have failed before it pushed. */
   private void sendDecision(TransactionRequest request, Decision decision) {
-    request.requester().sendDecision(request.id(), decision, state.getLogTimeMillis());
+    request.sendDecision(decision, store, state.getLogTimeMillis());
     pushOutcome(request.id(), decision, request.participantGroupIds());
   }
 

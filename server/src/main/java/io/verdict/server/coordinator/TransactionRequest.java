@@ -12,6 +12,7 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
@@ -31,6 +32,9 @@ record TransactionRequest(
     @Nullable String idempotencyKey,
     int[] participantGroupIds) {
   private static final int[] NO_PARTICIPANTS = {};
+
+  /** Beyond this backlog of the store, a status omits the log index instead of adding to it. */
+  private static final int MAX_PENDING_INDEX_QUERIES = 200_000;
 
   static TransactionRequest fromMessage(Connection connection, CommitTransaction message) {
     return new TransactionRequest(
@@ -87,6 +91,25 @@ record TransactionRequest(
     return commit
         && participantGroupIds.length == 0
         && requester.connection().getPeer().node() != null;
+  }
+
+  /** Answers with an earlier decision. Only a client's status request waits for its log index. */
+  void sendDecision(Decision decision, ShardStore store, long logTimeMillis) {
+    boolean isStatus =
+        requester.inquiringGroupId() == Requester.CLIENT && !commit && abortReason == null;
+    if (isStatus
+        && decision.logIndex() == 0
+        && store.getPendingQueryCount() < MAX_PENDING_INDEX_QUERIES) {
+      store.runQuery(
+          schema -> schema.getLogIndex(id),
+          logIndex ->
+              requester.sendDecision(
+                  id,
+                  new Decision(decision.abortReason(), decision.keyWinner(), logIndex),
+                  logTimeMillis));
+    } else {
+      requester.sendDecision(id, decision, logTimeMillis);
+    }
   }
 
   TransactionRequest toAbort(AbortReason reason) {

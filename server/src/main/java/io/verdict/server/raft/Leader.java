@@ -237,6 +237,21 @@ final class Leader {
         || !hasMajority(replicator -> replicator.isInContact() && !replicator.isDiskFull());
   }
 
+  /** If so, another leader will take over or a follower will answer, and a retry may succeed. */
+  private boolean mayMajorityHaveSpace() {
+    boolean isNewTerm = host.getNowNanos() - startNanos < host.getConfig().contactTimeoutNanos();
+    int voterCount = voter && !host.getStore().isDiskFull() ? 1 : 0;
+    for (Replicator replicator : replicators) {
+      // A new leader has not heard from every follower yet.
+      boolean mayVote =
+          isNewTerm
+              ? log.getMembership().findVoterIndex(replicator.getNodeId()) >= 0
+              : replicator.isVoter() && replicator.isInContact();
+      voterCount += mayVote && !replicator.isDiskFull() ? 1 : 0;
+    }
+    return voterCount >= log.getMembership().getMajorityCount();
+  }
+
   /**
    * Returns whether full followers must accept entries. Space is freed through the metadata log,
    * and a leader that refuses new work appends only what completes earlier work.
@@ -250,7 +265,7 @@ final class Leader {
       return ErrorCode.NO_QUORUM;
     }
     if (replica.getGroupId() != GroupIds.METADATA && lacksDiskSpace()) {
-      return ErrorCode.DISK_FULL;
+      return mayMajorityHaveSpace() ? ErrorCode.OVERLOADED : ErrorCode.DISK_FULL;
     }
     long maxBytes = host.getConfig().maxUncommittedBytes();
     boolean exceedsLimit =

@@ -3,11 +3,13 @@ package io.verdict.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.server.coordinator.KeyValueStore.CorruptStoreException;
 import io.verdict.server.coordinator.KeyValueStore.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RocksDbStoreTest {
   private static final long TABLE_ID = 7;
@@ -86,6 +90,58 @@ class RocksDbStoreTest {
         .hasMessageContaining("checksum");
     assertThatThrownBy(() -> store.scanEntries(TABLE_ID, encodeNumber(0), 80))
         .isInstanceOf(IOException.class);
+  }
+
+  enum Damage {
+    DELETED,
+    TRUNCATED,
+    OVERWRITTEN
+  }
+
+  /** A plain IOException would halt the node at every start, instead of rebuilding it once. */
+  @ParameterizedTest
+  @CsvSource({
+    ".sst,DELETED",
+    ".sst,TRUNCATED",
+    ".sst,OVERWRITTEN",
+    "MANIFEST,DELETED",
+    "MANIFEST,TRUNCATED",
+    "MANIFEST,OVERWRITTEN",
+    "CURRENT,DELETED",
+    "CURRENT,TRUNCATED",
+    "CURRENT,OVERWRITTEN"
+  })
+  void damagedFileIsCorruptionOrLosesTheLastTableToo(String name, Damage damage)
+      throws IOException {
+    store.putEntries(TABLE_ID, createEntries());
+    store.putEntries(Long.MAX_VALUE, createEntries());
+    store.flushWrites();
+    closeStore();
+    try (Stream<Path> files = Files.walk(directory)) {
+      Path file =
+          files.filter(path -> path.toString().contains(name)).sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      switch (damage) {
+        case DELETED -> Files.delete(file);
+        case TRUNCATED -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+        case OVERWRITTEN -> {
+          Arrays.fill(bytes, 0, bytes.length / 2, (byte) 'x');
+          Files.write(file, bytes);
+        }
+      }
+    }
+
+    assertThatThrownBy(
+            () -> {
+              openStore();
+              store.getValues(TABLE_ID, List.of(encodeNumber(1)));
+              // The last table holds the complete index, whose loss ShardStore reports as
+              // corruption.
+              if (store.getValues(Long.MAX_VALUE, List.of(encodeNumber(1))).get(0) == null) {
+                throw new CorruptStoreException("The store is incomplete", null);
+              }
+            })
+        .isInstanceOf(CorruptStoreException.class);
   }
 
   @Test

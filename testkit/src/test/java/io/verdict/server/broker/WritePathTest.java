@@ -44,6 +44,16 @@ class WritePathTest {
   }
 
   @Test
+  void duplicateOfAnEarlierOpenTransactionHasItsOffsetAfterFailover() {
+    producer.commitValues("a");
+    Write earlier = producer.writeValues("b");
+    producer.writeValues("c");
+    fixture.changeLeader(1);
+    assertThat(producer.sendAndWait(earlier))
+        .isEqualTo(new WriteResponse(GROUP_ID, 1, ErrorCode.NONE, 1));
+  }
+
+  @Test
   void detectsDuplicateAfterMarkerFailoverAndPowerLoss() {
     Write first = producer.commitValues("a", "b");
     Write second = producer.commitValues("c");

@@ -15,6 +15,7 @@ import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
+import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -170,6 +171,33 @@ class IdempotencyKeyTest extends CoordinatorFixture {
     assertThat(resolveKey(handleTimeMillis).state()).isEqualTo(KeyState.CLOSED);
     assertThat(commitTransaction(createId(KEY_SHARD, 0), KEY).abortReason())
         .isEqualTo(AbortReason.KEY_CLOSED);
+  }
+
+  @Test
+  void absenceDoesNotClaimARetentionThatWasRaisedAfterTheKeyExpired() {
+    commitTransaction(createId(KEY_SHARD, 0), KEY);
+    simulator.runFor(EXPIRY_DELAY);
+    cluster.setConfig(CoordinatorConfig.DEFAULT);
+    cluster.restartAllAfterPowerLoss();
+
+    KeyStatus status = lookupKey();
+
+    assertThat(status.state()).isEqualTo(KeyState.NOT_FOUND);
+    assertThat(status.retentionMillis())
+        .isBetween(KEY_RETENTION.toMillis(), EXPIRY_DELAY.toMillis());
+  }
+
+  @Test
+  void keysExpireOnFullDisksSoThatSpaceReturns() {
+    commitTransaction(createId(KEY_SHARD, 0), KEY);
+    cluster.hosts.forEach(
+        host -> host.disk.limitUsableBytes(StorageConfig.TINY.reserveBytes() / 2));
+    simulator.runFor(KEY_RETENTION.plus(RESOLVE_WINDOW));
+    assertThat(lookupKey().state()).isEqualTo(KeyState.COMMITTED);
+
+    simulator.runFor(Duration.ofSeconds(25));
+
+    assertThat(lookupKey().state()).isEqualTo(KeyState.NOT_FOUND);
   }
 
   @Test

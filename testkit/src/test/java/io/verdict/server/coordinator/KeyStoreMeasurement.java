@@ -145,11 +145,11 @@ class KeyStoreMeasurement {
               new TransactionId(keyCount % PRODUCER_COUNT + 5, 1, shard, keyCount / PRODUCER_COUNT);
           schema.putKey(tableId, key, new KeyRecord.Committed(winner, 1 + keyCount / 8, false));
           if (++keyCount % BATCH_SIZE == 0) {
-            schema.completeWrites(0);
+            schema.completeWrites(0, 0);
           }
         }
       }
-      schema.completeWrites(0);
+      schema.completeWrites(0, 0);
       store.flushWrites();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

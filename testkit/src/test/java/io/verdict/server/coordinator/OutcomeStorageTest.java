@@ -116,12 +116,20 @@ class OutcomeStorageTest {
 
     for (TestReplica replica : List.of(recovered, copy)) {
       model.forEach(
-          (id, expected) -> assertThat(replica.getDecision(id)).as("%s", id).contains(expected));
+          (id, expected) ->
+              assertThat(
+                      replica
+                          .getDecision(id)
+                          .map(
+                              decision ->
+                                  decision.isCommitted() ? new Decision(null, null, 0) : decision))
+                  .as("%s", id)
+                  .contains(expected));
       for (TransactionId id : skippedIds) {
         boolean open = replica.state.getOpenEpoch(id.producerId(), id.epoch()) != null;
-        assertThat(replica.getDecision(id).orElse(null))
+        assertThat(replica.getDecision(id).map(Decision::abortReason).orElse(null))
             .as("%s", id)
-            .isEqualTo(open ? null : ShardState.FENCED);
+            .isEqualTo(open ? null : AbortReason.FENCED);
       }
     }
   }
@@ -137,6 +145,7 @@ class OutcomeStorageTest {
     }
 
     replica.applyEntries();
+    replica.store.setLogBaseIndex(CoordinatorConfig.DEFAULT.getLogIndexesPerTable());
     replica.store.submitBatch();
     simulator.runFor(Duration.ofSeconds(1));
 
@@ -181,9 +190,7 @@ class OutcomeStorageTest {
     long index = entries.size() + 1;
     if (random.nextInt(20) > 0) {
       appendEntry(new StateRecord.Commit(id, null));
-      model.put(
-          id,
-          new Decision(null, null, id.sequence() < OutcomePage.INDEXED_COMMIT_COUNT ? index : 0));
+      model.put(id, new Decision(null, null, 0));
     } else {
       AbortReason reason = AbortReason.values()[random.nextInt(AbortReason.values().length)];
       TransactionId winner =

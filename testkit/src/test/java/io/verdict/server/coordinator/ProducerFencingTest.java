@@ -24,6 +24,7 @@ import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -213,6 +214,46 @@ class ProducerFencingTest extends CoordinatorFixture {
 
   private static OpenProducer createOpen(long requestId) {
     return new OpenProducer(requestId, HOME_SHARD, TRANSACTIONAL_ID, -1, -1);
+  }
+
+  @Test
+  void largestEpochsCloseWhenOutcomesExceedTheHeapLimit() {
+    startCluster(StorageConfig.DEFAULT, CoordinatorConfig.DEFAULT);
+    // Each decision has a page of its own. 340 epochs of 700 pages exceed 128 MiB by about a tenth.
+    List<OpenProducerResponse> large =
+        IntStream.range(0, 340).mapToObj(number -> openProducer("large-" + number)).toList();
+    commitScatteredSequences(List.of(producer), 1);
+    commitScatteredSequences(large, 700);
+    simulator.runFor(Duration.ofSeconds(3));
+
+    List<OpenProducerResponse> closed =
+        large.stream()
+            .filter(owner -> getStatus(createId(owner, 0, 1)).decision() != null)
+            .toList();
+
+    assertThat(closed).hasSizeBetween(10, 60);
+    assertThat(commitTransaction(createId(0, 1), null).isCommitted()).isTrue();
+    OpenProducerResponse evicted = closed.get(0);
+    assertThat(getStatus(createId(evicted, 0, 0)).decision().isCommitted()).isTrue();
+    assertThat(commitTransaction(createId(evicted, 0, 1), null).abortReason())
+        .isEqualTo(AbortReason.FENCED);
+    String transactionalId = "large-" + large.indexOf(evicted);
+    OpenProducerResponse reopened =
+        cluster.runCall(
+            client,
+            caller ->
+                caller.reopenProducer(transactionalId, evicted.producerId(), evicted.epoch()));
+    assertThat(commitTransaction(createId(reopened, 0, 0), null).isCommitted()).isTrue();
+  }
+
+  private void commitScatteredSequences(List<OpenProducerResponse> owners, int pageCount) {
+    for (OpenProducerResponse owner : owners) {
+      runConcurrently(
+          IntStream.range(0, pageCount)
+              .mapToObj(page -> createId(owner, 0, (long) page * OutcomePage.SIZE))
+              .toList(),
+          id -> client.client().commitTransaction(id, null));
+    }
   }
 
   private OpenProducerResponse reopenProducer() {

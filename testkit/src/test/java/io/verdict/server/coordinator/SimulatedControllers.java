@@ -38,7 +38,7 @@ final class SimulatedControllers {
   final Simulator simulator;
   final List<ControllerHost> hosts = new ArrayList<>();
   private final List<Controller> controllers = new ArrayList<>();
-  private final ComponentConfigs configs;
+  private ComponentConfigs configs;
   private int clientCount;
 
   /** A machine whose disk and stores outlive its processes. */
@@ -124,6 +124,13 @@ final class SimulatedControllers {
       hosts.add(new ControllerHost(controllers.get(nodeId)));
     }
     hosts.forEach(ControllerHost::startNode);
+  }
+
+  /** Changes the configuration of the nodes that start from now on. */
+  void setConfig(CoordinatorConfig config) {
+    configs =
+        new ComponentConfigs(
+            configs.storage(), configs.raft(), configs.controller(), config, configs.broker());
   }
 
   ClientHost startClient() {

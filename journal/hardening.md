@@ -1,0 +1,94 @@
+# Audit, log positions, full disks and a review of the coordinator
+
+## The audit
+
+The client reads each replica's writes and markers in pages of 512 KiB, and asks the shards about
+them in batches of 1,024. Between pages it keeps only the writes without a marker.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Read from partitions, look up in the shards | merge with the state log's entries | the state log retains minutes, and outcomes are permanent |
+| Every replica | leaders only | a wrong follower is the next wrong leader |
+| A batch message | `txn status` per marker | a status reads its log index from the store, on the worker that key lookups need |
+
+A commit record does not list its participants, so a partition that has lost a whole transaction
+cannot be noticed. Listing them would add about 7 bytes to each commit record, and help only while
+the log retains it.
+
+## The log index of a commit
+
+Commits compress to runs, so only an epoch's first 64 kept their index. Options:
+
+| Option | Why not |
+|---|---|
+| Store each page's first and last index, and scan the log between them | a page of the checkout workload spans about 20 MB of log; a slow producer's spans all of it |
+| Keep an index per commit in the open page | about 1.3 KB per producer in every snapshot |
+| **Blocks of 32 indexes, in tables that are dropped with the log** | chosen: one store write per 32 commits, and nothing permanent |
+
+These sizes are estimates. A rebuilt replica copies no such table, because it replays the same log.
+
+## Full disks
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Commits retried for 10 s and ended `UNKNOWN`. | `DISK_FULL` also meant "this leader is full and about to be replaced", so clients had to retry it. | It now means that no majority has space, and is final. Announcements carry it, so a producer refuses before it writes; otherwise each refusal would log an abort into the reserve. |
+| Controllers that were full of keys never freed any. | A full leader logged no time, so no key expired. | It logs the time, about 30 bytes every 2 s. |
+| A background flush without space halted the controller. | RocksDB then refuses all writes. | See below. |
+
+"A full broker keeps its leaderships" was on the list of defects, and was not true any more:
+`FullDiskTest` shows them move within 2 s.
+
+RocksDB was tested on a 400 MB tmpfs that was filled six times, under three stores that each took
+about 7,000 writes a second with concurrent flushes:
+
+| Attempt | Result |
+|---|---|
+| One table and one fill, with automatic recovery | resumed within 5 s, which suggested that the earlier finding in `bugs-found-by-fault-tests.md` was wrong |
+| Buffer refused writes on the heap, and wait for automatic recovery | one store repeated its old error for 30 s, until the buffer overflowed. The earlier finding was right |
+| Also reopen, copying the write buffers; with atomic flush | two stores hung for good in `write` and `flush` |
+| **Reopen, with automatic recovery and atomic flush off** | 12 reopenings, the longest write took 974 ms, and all 1.4 million entries were there after a restart |
+
+The last step changed two things, so which of them caused the hang is unknown. This test needs a
+mount, so it is not in the suite; `FullDiskBufferTest` covers the buffer only.
+
+## Bugs found by reading the coordinator
+
+Each had a failing test first.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| After `verdict recover`, a shard issued producer ids and epochs a second time. Old handles then named new transactions. | The counters were in the lost entries. | The first leader logs `RecoverShard`, which skips 16 million ids and retires the old ones. |
+| After `verdict recover`, a fenced producer could commit again, and a shard that had lost imports could never import another epoch, so no producer could open. | Epoch changes are numbered, and each side assumed that the other never goes back. | A recovery closes all epochs and skips 2³² numbers. A shard that sees a gap closes the sender's epochs and continues after it. |
+| After `verdict recover`, a transaction of a lost epoch held back readers for good. | A partition is told decisions only, and an unknown epoch has none. | Its request to abort is answered with an abort. |
+| `NOT_FOUND` claimed a retention that had been raised after the key expired. | It reported the leader's setting. | It reports at most the age of the key horizon. |
+| A controller without its RocksDB manifest halted at every start. | RocksDB reports that as an I/O error, not as corruption. | A missing file counts as corruption, so the node rejoins. |
+| A retransmitted write often had no offset in the commit result. | A partition remembers one offset per producer. | It also uses the offset of the open transaction, if that has one batch. |
+
+The request to log `RecoverShard` is in the survivors' memory. If all of them crash in the one fsync
+between the new membership and that record, it is lost.
+
+## Decisions
+
+**Refusal time.** Refusals started after 2.24 to 2.51 s, because the client checked its 2.4 s of
+evidence on a 100 ms timer. Admission now compares with the expiry time itself. A shorter period
+would refuse work during an ordinary election.
+
+**Delayed announcements** still postpone refusals by their delay. A client could subtract the delay,
+by tracking the smallest offset between the sender's clock and its own. But a sender's clock that
+stops, as in a suspended virtual machine, would then look like a lasting delay and refuse all work.
+Transactions that begin meanwhile end under promise 1, so this is a stated limit.
+
+**No deadlines in requests,** although the design has them. The client resends what is pending, so a
+request that it no longer waits for is useful all the same: a late write opens a transaction that
+must be aborted either way, and a late commit or abort decides it. Dropping a commit would save one
+record and later cost an abort record. A relative deadline also cannot see time spent in socket
+buffers, and an absolute one depends on wall clocks. Queues are bounded by count. Admin requests,
+which have effects of their own, do carry a timeout.
+
+**The transaction size limit** is enforced by brokers per partition, and in total only by the client.
+No server holds a whole transaction, so the total protects nothing that could be exhausted.
+
+**A snapshot download restarts** when its source does. The copy is merged into the store, so a restart
+costs time and no space, and the other replicas keep serving. Resuming would need the new source to
+prove that its store covers the old cursor's prefix. A rolling restart waits for `verdict health`,
+which fails while a replica is being rebuilt, so only crashes repeat a download.
