@@ -32,6 +32,15 @@ record LocalCluster(List<LocalNode> nodes) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int RACK_COUNT = 3;
 
+  /** Compiling takes 60% less time and the code runs 7% slower; see journal/optimization.md. */
+  private static final List<String> SHARED_PROCESSOR_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0");
+
   /**
    * The shape of a new cluster. Node ids count from 1, controllers first, and node {@code id}
    * listens on {@code basePort + id - 1}. The controllers' HTTP ports follow, and brokers that are
@@ -231,16 +240,19 @@ record LocalCluster(List<LocalNode> nodes) {
         Math.max(
             256,
             Math.min(384L * Math.min(processorCount, 4), memoryMib / 3 / layout.getNodeCount()));
-    return List.of(
-        "-XX:ActiveProcessorCount=" + processorCount,
-        "-Xmx" + heapMib + "m",
-        "-Xms" + heapMib + "m",
-        processorCount > 1 ? "-XX:+UseG1GC" : "-XX:+UseSerialGC",
-        "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next one.
-        "-XX:+UseTransparentHugePages",
-        "-XX:+AlwaysPreTouch",
-        "-Dio.netty.leakDetection.level=disabled",
-        "-XX:+ExitOnOutOfMemoryError",
-        "-Dverdict.log.level=INFO");
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:ActiveProcessorCount=" + processorCount,
+                "-Xmx" + heapMib + "m",
+                "-Xms" + heapMib + "m",
+                "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next one.
+                "-XX:+UseTransparentHugePages",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Dverdict.log.level=INFO"));
+    options.addAll(processorCount > 1 ? List.of("-XX:+UseG1GC") : SHARED_PROCESSOR_OPTIONS);
+    return options;
   }
 }

@@ -31,6 +31,9 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   /** With the tick interval, this keeps pings less than 500 ms apart. */
   private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
+  /** Above the latency under jitter, where pings would otherwise be a third of all messages. */
+  private static final long FIRST_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
   private static final int MAX_REMEMBERED_MISSING_PARTITIONS = 1_000;
 
   private final EventLoop loop;
@@ -472,7 +475,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     Set<Connection> pingedConnections = new HashSet<>();
     for (Transaction transaction : transactions) {
       TransactionId id = transaction.id;
-      if (nowNanos - transaction.progress.firstWriteNanos < PING_INTERVAL_NANOS / 2
+      if (nowNanos - transaction.progress.firstWriteNanos < FIRST_PING_NANOS
           || transaction.progress.abortSent
           || !epochKeeper.isCurrentEpoch(id)) {
         continue;

@@ -27,7 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -326,23 +326,22 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     }
 
     @Override
-    public void onOpen(
-        int nodeId, Connection connection, @Nullable IntPredicate interruptedGroupIds) {
+    public void onOpen(int nodeId, IntStream interruptedGroupIds) {
       subscriptions.subscribeToAll();
       listeners.forEach(listener -> listener.onConnectionOpen(nodeId));
-      if (interruptedGroupIds == null) {
-        return;
-      }
-      for (int groupId = 0; groupId < electedLeaders.length; groupId++) {
-        if (electedLeaders[groupId].nodeId == nodeId && interruptedGroupIds.test(groupId)) {
-          notifyRouteChange(groupId);
-        }
-      }
-      for (PartitionMetadata partition : metadata.getPartitions()) {
-        if (partition.leaderId() == nodeId && interruptedGroupIds.test(partition.groupId())) {
-          notifyRouteChange(partition.groupId());
-        }
-      }
+      interruptedGroupIds
+          .filter(groupId -> getLeaderId(groupId) == nodeId)
+          .forEach(ClusterClient.this::notifyRouteChange);
+    }
+
+    @Override
+    public IntStream getLedGroupIds(int nodeId) {
+      return IntStream.concat(
+          IntStream.range(0, electedLeaders.length)
+              .filter(groupId -> electedLeaders[groupId].nodeId == nodeId),
+          metadata.getPartitions().stream()
+              .filter(partition -> partition.leaderId() == nodeId)
+              .mapToInt(PartitionMetadata::groupId));
     }
 
     @Override

@@ -15,8 +15,10 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** At most one connection to each event loop of each node, reopened with backoff. */
@@ -37,7 +39,10 @@ final class ConnectionPool {
     boolean shouldReconnect(int nodeId);
 
     /** Reports an open connection, and the groups whose messages may have been lost or unsent. */
-    void onOpen(int nodeId, Connection connection, @Nullable IntPredicate interruptedGroupIds);
+    void onOpen(int nodeId, IntStream interruptedGroupIds);
+
+    /** Returns the groups that {@code nodeId} leads. */
+    IntStream getLedGroupIds(int nodeId);
 
     /** Returns false to pass the message on to the application's handler. */
     boolean onMessage(int nodeId, Message message);
@@ -122,8 +127,11 @@ final class ConnectionPool {
     private boolean hasUnansweredUse;
     private boolean retired;
 
-    /** Whether a message was lost or unsent since the connection was last open. */
+    /** Whether a connection has failed since one was last open. */
     private boolean interrupted;
+
+    /** The groups that found no connection since one was last open. */
+    private @Nullable IntHashSet unsentGroupIds;
 
     /** Why this end closed the connection, or null. */
     private @Nullable String failure;
@@ -150,7 +158,10 @@ final class ConnectionPool {
       if (isNode && connection != null && (loopCountKnown || groupId == routingGroupId)) {
         return connection;
       }
-      interrupted = true;
+      if (unsentGroupIds == null) {
+        unsentGroupIds = new IntHashSet();
+      }
+      unsentGroupIds.add(groupId);
       return null;
     }
 
@@ -211,14 +222,23 @@ final class ConnectionPool {
       openNanos = loop.getMonotonicNanos();
       waitStartNanos = NOT_WAITING;
       boolean resized = adoptLoopCount(peer);
-      IntPredicate interruptedGroupIds =
+      // A first connection, of which a cluster has tens of thousands, scans no metadata.
+      IntStream interruptedGroupIds =
           interrupted
-              ? groupId ->
-                  resized || GroupIds.getLoopIndex(groupId, peer.loopCount()) == peer.loopIndex()
-              : null;
+              ? owner
+                  .getLedGroupIds(nodeId)
+                  .filter(
+                      groupId ->
+                          resized
+                              || GroupIds.getLoopIndex(groupId, peer.loopCount())
+                                  == peer.loopIndex())
+              : Stream.ofNullable(unsentGroupIds)
+                  .flatMap(IntHashSet::stream)
+                  .mapToInt(Integer::intValue);
+      unsentGroupIds = null;
       interrupted = false;
       handler.onOpen(opened);
-      owner.onOpen(nodeId, opened, interruptedGroupIds);
+      owner.onOpen(nodeId, interruptedGroupIds);
     }
 
     /** Returns whether the node's loop count was unknown or has changed. */
