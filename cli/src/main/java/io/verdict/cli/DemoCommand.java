@@ -68,6 +68,10 @@ final class DemoCommand implements Callable<Integer> {
       int brokerId = topic.partitions().get(0).leaderId();
       killAndRestart(cluster.getNode(brokerId), "the broker that leads orders partition 0");
     }
+    // On few cores a start takes long enough to push the second kill past the end of the load.
+    for (LocalNode node : cluster.nodes()) {
+      node.waitUntilListening();
+    }
   }
 
   private void killAndRestart(LocalNode node, String role)
@@ -77,7 +81,6 @@ final class DemoCommand implements Callable<Integer> {
     Thread.sleep(STEP_INTERVAL.toMillis());
     printStep("Restarting node " + node.config().nodeId());
     node.startProcess();
-    node.waitUntilListening();
   }
 
   private void printStep(String text) {

@@ -93,6 +93,7 @@ record LocalNode(Path directory, NodeConfig config) {
     List<String> command = new ArrayList<>(List.of("nohup"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getOptionsArgument());
+    command.add("--enable-native-access=ALL-UNNAMED");
     command.add("-D" + ProcessFaults.PID_FILE_PROPERTY + "=" + directory.resolve("pid"));
     Splitter.on(' ')
         .omitEmptyStrings()
