@@ -60,10 +60,10 @@ public final class RereadCommand implements Callable<Integer> {
               .filter(Objects::nonNull)
               .distinct()
               .map(key -> () -> answers.resolveKey(key, Query.FINAL_RESOLVE)));
-      runInParallel(
-          Stream.of(Reader.REREAD, Reader.COPY)
-              .map(
-                  reader -> new TopicReader(bootstrapServers, run, reader, history)::readUntilEnd));
+      TopicReader reader = new TopicReader(bootstrapServers, run, Reader.REREAD, history);
+      reader.readUntilEnd();
+      new TopicCopier(bootstrapServers, run).copyUntilEnd(reader.listPartitions());
+      new TopicReader(bootstrapServers, run, Reader.COPY, history).readUntilEnd();
     }
     return 0;
   }

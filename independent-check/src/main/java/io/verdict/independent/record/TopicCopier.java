@@ -9,11 +9,13 @@ import io.verdict.independent.history.Interval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
@@ -22,6 +24,15 @@ import org.apache.kafka.common.serialization.StringSerializer;
  */
 record TopicCopier(String bootstrapServers, Run run) {
   void copyUntilTime(long endMicros) {
+    copyRecords(consumer -> Interval.getNowMicros() > endMicros);
+  }
+
+  /** Copies what earlier members left, so that a record missing from the copy was skipped. */
+  void copyUntilEnd(List<TopicPartition> partitions) {
+    copyRecords(new EndDetector(partitions)::hasReachedEnd);
+  }
+
+  private void copyRecords(Predicate<KafkaConsumer<String, String>> isFinished) {
     Map<String, String> consumerProperties =
         Map.of(
             "group.id", run.runId(),
@@ -36,7 +47,7 @@ record TopicCopier(String bootstrapServers, Run run) {
             VerdictProducer.open(
                 producerProperties, new StringSerializer(), new StringSerializer())) {
       consumer.subscribe(List.of(run.topic()));
-      while (Interval.getNowMicros() < endMicros) {
+      while (!isFinished.test(consumer)) {
         if (!copyBatch(consumer, producer)) {
           consumer.unsubscribe();
           consumer.subscribe(List.of(run.topic()));

@@ -19,8 +19,6 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Reads every partition from offset 0 with a stock consumer, and records this run's records. */
 record TopicReader(String bootstrapServers, Run run, Reader reader, HistoryFile history) {
-  private static final long STALL_TIMEOUT_MICROS = 60_000_000;
-
   /** The timeouts are short, so that the consumer does not wait 30 s for an unreachable broker. */
   static KafkaConsumer<String, String> openConsumer(
       String bootstrapServers, Map<String, String> overrides) {
@@ -38,35 +36,19 @@ record TopicReader(String bootstrapServers, Run run, Reader reader, HistoryFile 
     readRecords(consumer -> Interval.getNowMicros() > endMicros);
   }
 
-  /** Reads up to the current end offsets, and fails if a minute passes without progress. */
   void readUntilEnd() {
-    Map<TopicPartition, Long> endOffsets = new HashMap<>();
-    long[] leastLagAndTime = {Long.MAX_VALUE, 0};
-    readRecords(
-        consumer -> {
-          if (endOffsets.isEmpty()) {
-            endOffsets.putAll(consumer.endOffsets(consumer.assignment()));
-          }
-          long lag =
-              endOffsets.entrySet().stream()
-                  .mapToLong(end -> Math.max(0, end.getValue() - consumer.position(end.getKey())))
-                  .sum();
-          if (lag < leastLagAndTime[0]) {
-            leastLagAndTime[0] = lag;
-            leastLagAndTime[1] = Interval.getNowMicros();
-          } else if (Interval.getNowMicros() - leastLagAndTime[1] > STALL_TIMEOUT_MICROS) {
-            throw new IllegalStateException("The consumer stalled with lag " + lag);
-          }
-          return lag == 0;
-        });
+    readRecords(new EndDetector(listPartitions())::hasReachedEnd);
+  }
+
+  List<TopicPartition> listPartitions() {
+    String topic = reader == Reader.COPY ? run.getCopyTopic() : run.topic();
+    return IntStream.range(0, run.partitionCount())
+        .mapToObj(partition -> new TopicPartition(topic, partition))
+        .toList();
   }
 
   private void readRecords(Predicate<KafkaConsumer<String, String>> isFinished) {
-    String topic = reader == Reader.COPY ? run.getCopyTopic() : run.topic();
-    List<TopicPartition> partitions =
-        IntStream.range(0, run.partitionCount())
-            .mapToObj(partition -> new TopicPartition(topic, partition))
-            .toList();
+    List<TopicPartition> partitions = listPartitions();
     // Without a reset policy, a truncated log is an exception instead of a silent seek.
     Map<String, String> properties =
         Map.of(
