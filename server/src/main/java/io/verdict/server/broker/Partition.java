@@ -167,7 +167,7 @@ public final class Partition {
 
   void runMaintenance(long nowNanos) {
     if (topicConfig != null) {
-      retention.applyRetention(context.loop().getWallClockMillis(), topicConfig);
+      retention.applyRetention(nowNanos / 1_000_000, topicConfig);
     }
     PartitionLeader activeLeader = getLeader();
     if (activeLeader != null) {

@@ -57,7 +57,7 @@ final class Retention {
     for (Segment segment : segments.subList(0, segments.size() - 1)) {
       remainingBytes -= segment.sizeBytes();
       boolean exceedsSize = retentionBytes >= 0 && remainingBytes >= retentionBytes;
-      if (!exceedsSize && !isExpired(segment.lastAppendMillis(), nowMillis, config)) {
+      if (!exceedsSize && !isExpired(segment.ageMillis(), config)) {
         break;
       }
       excessCount++;
@@ -71,12 +71,12 @@ final class Retention {
     if (lastSegment.baseIndex() != lastSegmentBaseIndex) {
       lastSegmentBaseIndex = lastSegment.baseIndex();
       lastSegmentStartMillis =
-          segments.size() > 1 ? segments.get(segments.size() - 2).lastAppendMillis() : nowMillis;
+          nowMillis - (segments.size() > 1 ? segments.get(segments.size() - 2).ageMillis() : 0);
     }
+    long startAgeMillis = nowMillis - lastSegmentStartMillis;
     return lastSegment.sizeBytes() >= config.segmentBytes()
-        || nowMillis - lastSegmentStartMillis > config.segmentMillis()
-        || isExpired(
-            Math.min(lastSegmentStartMillis, lastSegment.lastAppendMillis()), nowMillis, config);
+        || startAgeMillis > config.segmentMillis()
+        || isExpired(Math.max(startAgeMillis, lastSegment.ageMillis()), config);
   }
 
   /** Deletes the segments before {@code index}, then before each index up to {@code lastIndex}. */
@@ -121,7 +121,7 @@ final class Retention {
         });
   }
 
-  private static boolean isExpired(long timeMillis, long nowMillis, TopicConfig config) {
-    return config.retentionMillis() >= 0 && nowMillis - timeMillis > config.retentionMillis();
+  private static boolean isExpired(long ageMillis, TopicConfig config) {
+    return config.retentionMillis() >= 0 && ageMillis > config.retentionMillis();
   }
 }

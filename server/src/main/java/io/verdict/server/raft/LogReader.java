@@ -52,7 +52,7 @@ public interface LogReader {
    * A segment.
    *
    * @param baseIndex the index before its first entry
-   * @param lastAppendMillis the wall-clock time of its last entry
+   * @param ageMillis the time since its last entry, without the time for which the node was stopped
    */
-  record Segment(long baseIndex, long lastIndex, long sizeBytes, long lastAppendMillis) {}
+  record Segment(long baseIndex, long lastIndex, long sizeBytes, long ageMillis) {}
 }

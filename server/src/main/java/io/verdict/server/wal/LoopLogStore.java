@@ -60,7 +60,8 @@ final class LoopLogStore implements LogStore {
 
   StoredLog addLog(GroupState state) {
     check(!logs.containsKey(state.groupId()), "Group %s already has a log", state.groupId());
-    StoredLog log = new StoredLog(state, this, loop, segmentStore, budget, config);
+    StoredLog log =
+        new StoredLog(state, this, loop, storage.getClock(), segmentStore, budget, config);
     logs.put(state.groupId(), log);
     onLogChanged();
     return log;

@@ -27,6 +27,7 @@ public final class NodeStorage implements AutoCloseable {
   private final List<StorageWorker> workers = new ArrayList<>();
   private final List<LoopLogStore> stores = new ArrayList<>();
   private final EventLoop firstLoop;
+  private final StorageClock clock;
   private final Worker spaceWorker;
   private final WalFilePool filePool;
   private final WalWriter walWriter;
@@ -118,6 +119,7 @@ public final class NodeStorage implements AutoCloseable {
     this.recoveredWalPosition = state.position();
     this.syncedWalPosition = new AtomicLong(state.position());
     this.firstLoop = loops.get(0);
+    this.clock = new StorageClock(firstLoop, state.groups());
     WalWriter.Location start = state.checkpoint().start();
     Recovery.Tail tail = state.tail();
     this.spaceWorker = addWorker(workerFactory, "wal-allocator");
@@ -215,6 +217,10 @@ public final class NodeStorage implements AutoCloseable {
       workers.forEach(StorageWorker::close);
       walWriter.close();
     }
+  }
+
+  StorageClock getClock() {
+    return clock;
   }
 
   boolean isDiskFull() {

@@ -21,6 +21,7 @@ final class StoredLog implements GroupLog {
   private final int groupId;
   private final LoopLogStore store;
   private final EventLoop loop;
+  private final StorageClock clock;
   private final SegmentStore segmentStore;
   private final CacheBudget budget;
   private final StorageConfig config;
@@ -48,12 +49,14 @@ final class StoredLog implements GroupLog {
       GroupState state,
       LoopLogStore store,
       EventLoop loop,
+      StorageClock clock,
       SegmentStore segmentStore,
       CacheBudget budget,
       StorageConfig config) {
     this.groupId = state.groupId();
     this.store = store;
     this.loop = loop;
+    this.clock = clock;
     this.segmentStore = segmentStore;
     this.budget = budget;
     this.config = config;
@@ -172,7 +175,7 @@ final class StoredLog implements GroupLog {
         getLastIndex());
     markChanged();
     LogEntry entry = cache.applyNextEntry(nextOffset, maxTimestamp, budget.pagePool);
-    lastSegment.addEntry(entry, nextOffset, maxTimestamp, loop.getWallClockMillis());
+    lastSegment.addEntry(entry, nextOffset, maxTimestamp, clock.getTimeMillis());
     int heapBytes = EntryCache.getHeapSize(entry);
     bufferedHeapBytes += heapBytes;
     budget.addBufferedBytes(this, heapBytes, /* firstInChunk= */ bufferedHeapBytes == heapBytes);
@@ -232,7 +235,7 @@ final class StoredLog implements GroupLog {
               segment.getBaseIndex(),
               segment.getLastIndex(),
               segment.getSizeBytes(),
-              segment.getLastAppendMillis()));
+              clock.getTimeMillis() - segment.getLastAppendMillis()));
     }
     return result;
   }
@@ -270,7 +273,7 @@ final class StoredLog implements GroupLog {
             slotCount,
             /* pointCount= */ 0,
             new IndexPoint(head.index(), 0, nextOffset, maxTimestamp),
-            loop.getWallClockMillis());
+            clock.getTimeMillis());
     LogSegment segment = new LogSegment(info, head, config.indexIntervalBytes());
     segmentStore.writeChunk(
         info, head, List::of, List.of(), () -> loop.execute(() -> segment.markWritten(info)));

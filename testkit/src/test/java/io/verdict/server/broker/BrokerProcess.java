@@ -23,6 +23,7 @@ import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,10 @@ final class BrokerProcess {
   void reportRouteChange(int groupId) {
     Incarnation current = getIncarnation();
     execute(() -> current.listeners.forEach(listener -> listener.onRouteChange(groupId)));
+  }
+
+  void stepWallClock(Duration step) {
+    getIncarnation().process.stepWallClock(step);
   }
 
   private Incarnation getIncarnation() {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.server.broker.PartitionReader.TimestampOffset;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -63,6 +65,41 @@ class RetentionTest {
     assertThat(fixture.readValues()).hasSize(2);
     fixture.runForMillis(25_000);
     assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void keepsRecordsWhenWallClocksStepPastTheRetentionTime() {
+    BrokerFixture fixture = new BrokerFixture();
+    List<String> expected = writeAlternatingOutcomes(fixture, 200);
+    fixture.nodes.forEach(node -> node.stepWallClock(Duration.ofDays(400)));
+    fixture.runForMillis(25_000);
+    assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void deletesRecordsThatWereWrittenWhileWallClocksWereAhead() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.ms", "30000"));
+    fixture.nodes.forEach(node -> node.stepWallClock(Duration.ofDays(2)));
+    writeAlternatingOutcomes(fixture, 200);
+    fixture.nodes.forEach(node -> node.stepWallClock(Duration.ofDays(-2)));
+    fixture.runForMillis(60_000);
+    assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(200);
+  }
+
+  @Test
+  void continuesAgingAfterARestart() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.ms", "100000"));
+    ScriptedProducer producer = new ScriptedProducer(fixture, 8, 0);
+    producer.commitValues("old");
+    for (int index = 0; index < 8; index++) {
+      fixture.runForMillis(10_000);
+      producer.commitValues(Collections.nCopies(30, PADDING).toArray(String[]::new));
+    }
+    fixture.runForMillis(10_000);
+    fixture.restartAllNodes();
+    assertThat(fixture.readValues()).startsWith("old");
+    fixture.runForMillis(60_000);
+    assertThat(fixture.readValues()).isNotEmpty().doesNotContain("old");
   }
 
   @Test
