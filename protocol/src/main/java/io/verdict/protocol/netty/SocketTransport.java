@@ -36,10 +36,11 @@ final class SocketTransport {
   static Channel createServerChannel() {
     Channel channel = USE_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    // A paced loop would otherwise accept only a few connections per interval.
+    // A paced loop would otherwise accept one connection per interval.
     channel
         .config()
         .<ServerChannelRecvByteBufAllocator>getRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
         .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION);
     return channel;
   }

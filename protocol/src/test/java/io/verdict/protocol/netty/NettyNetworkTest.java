@@ -39,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,50 @@ class NettyNetworkTest {
     connectAndSend(1, writes.toArray(Message[]::new));
     for (Write expected : writes) {
       assertThat(((Write) clientHandler.messages.take()).batch()).isEqualTo(expected.batch());
+    }
+  }
+
+  @Test
+  void acceptsManyConnectionsInOneIteration() throws Exception {
+    int connectionCount = 40;
+    EventLoop loop = client.getLoops().get(0);
+    AtomicInteger iterationCount = new AtomicInteger();
+    BlockingQueue<Integer> acceptIterations = new LinkedBlockingQueue<>();
+    client.setKafkaHandler((channel, loopIndex, owner) -> acceptIterations.add(iterationCount.get()));
+    listener.close();
+    listener = client.listen(address, loopIndex -> serverHandler);
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<Void> connected = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          blocked.complete(null);
+          connected.join();
+          countIterations(loop, iterationCount);
+        });
+    blocked.join();
+
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < connectionCount; index++) {
+        Socket socket = new Socket(address.host(), address.port());
+        sockets.add(socket);
+        socket.getOutputStream().write(new byte[Integer.BYTES]);
+      }
+      connected.complete(null);
+      for (int index = 0; index < connectionCount; index++) {
+        assertThat(acceptIterations.take()).isLessThan(connectionCount / 2);
+      }
+    } finally {
+      connected.complete(null);
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static void countIterations(EventLoop loop, AtomicInteger count) {
+    if (count.incrementAndGet() < 100) {
+      loop.runBeforeFlush(() -> loop.execute(() -> countIterations(loop, count)));
     }
   }
 
