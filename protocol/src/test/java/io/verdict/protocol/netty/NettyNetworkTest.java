@@ -112,7 +112,8 @@ class NettyNetworkTest {
     EventLoop loop = client.getLoops().get(0);
     AtomicInteger iterationCount = new AtomicInteger();
     BlockingQueue<Integer> acceptIterations = new LinkedBlockingQueue<>();
-    client.setKafkaHandler((channel, loopIndex, owner) -> acceptIterations.add(iterationCount.get()));
+    client.setKafkaHandler(
+        (channel, loopIndex, owner) -> acceptIterations.add(iterationCount.get()));
     listener.close();
     listener = client.listen(address, loopIndex -> serverHandler);
     CompletableFuture<Void> blocked = new CompletableFuture<>();
