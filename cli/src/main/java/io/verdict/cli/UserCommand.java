@@ -91,6 +91,7 @@ final class UserCommand {
     }
   }
 
+  @SuppressWarnings("SystemConsoleNull") // It is null without a terminal on JDK 17 to 21 and 25.
   private static String readPassword(@Nullable Path file) throws IOException {
     if (file != null) {
       return Files.readString(file).replaceFirst("^\uFEFF", "").lines().findFirst().orElse("");

@@ -168,9 +168,11 @@ class ConsumerGroupIT {
   private static void sendValues(List<TopicPartition> partitions, String prefix) {
     try (KafkaProducer<String, String> producer = clients.openProducer(Map.of())) {
       for (TopicPartition partition : partitions) {
-        producer.send(
-            new ProducerRecord<>(
-                partition.topic(), partition.partition(), null, prefix + partition));
+        assertThat(
+                producer.send(
+                    new ProducerRecord<>(
+                        partition.topic(), partition.partition(), null, prefix + partition)))
+            .succeedsWithin(StockClients.TIMEOUT);
       }
     }
   }

@@ -73,11 +73,12 @@ final class CopyWorker {
 
   /** Takes the bootstrap servers, the group protocol, and "kafka" or "native". */
   public static void main(String[] arguments) throws InterruptedException {
-    ProcessHandle.current()
-        .parent()
-        .orElseThrow()
-        .onExit()
-        .thenRun(() -> Runtime.getRuntime().halt(1));
+    var unused =
+        ProcessHandle.current()
+            .parent()
+            .orElseThrow()
+            .onExit()
+            .thenRun(() -> Runtime.getRuntime().halt(1));
     CopyWorker worker = new CopyWorker(arguments[0], arguments[1], arguments[2]);
     while (true) {
       try {
@@ -105,7 +106,10 @@ final class CopyWorker {
       copyRecords(
           (output, offsets) -> {
             producer.beginTransaction();
-            output.forEach(producer::send);
+            for (ProducerRecord<String, String> record : output) {
+              // The commit reports a failed send.
+              var unused = producer.send(record);
+            }
             producer.sendOffsetsToTransaction(offsets, consumer.groupMetadata());
             Thread.sleep(PROCESSING_MILLIS);
             producer.commitTransaction();

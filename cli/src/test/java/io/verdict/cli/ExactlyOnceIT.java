@@ -31,7 +31,7 @@ class ExactlyOnceIT {
   private static final int PARTITION_COUNT = 4;
   private static final int ROUND_COUNT = 4;
   private static final int RECORDS_PER_ROUND = 400;
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest
   @ValueSource(strings = {"classic", "consumer"})
@@ -53,7 +53,8 @@ class ExactlyOnceIT {
         for (int round = 0; round < ROUND_COUNT; round++) {
           int firstIndex = round * RECORDS_PER_ROUND;
           for (String value : expected.subList(firstIndex, firstIndex + RECORDS_PER_ROUND)) {
-            producer.send(new ProducerRecord<>(CopyWorker.INPUT_TOPIC, value, value));
+            // A lost input record is missing from the copy.
+            var unused = producer.send(new ProducerRecord<>(CopyWorker.INPUT_TOPIC, value, value));
           }
           readUntil(reader, copied, () -> copied.size() >= firstIndex + RECORDS_PER_ROUND / 4);
 
@@ -78,7 +79,7 @@ class ExactlyOnceIT {
       }
 
       assertThat(copied)
-          .map(value -> value.split(" ")[0])
+          .map(value -> value.substring(0, value.indexOf(' ')))
           .containsExactlyInAnyOrderElementsOf(expected);
       assertThat(copied)
           .anyMatch(value -> value.endsWith("kafka"))

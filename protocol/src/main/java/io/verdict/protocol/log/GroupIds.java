@@ -30,7 +30,7 @@ public final class GroupIds {
    */
   public static int getLoopIndex(int groupId, int loopCount) {
     return isPartition(groupId)
-        ? (int) (Integer.toUnsignedLong(groupId * 0x9E3779B9) * loopCount >>> Integer.SIZE)
+        ? (int) ((Integer.toUnsignedLong(groupId * 0x9E3779B9) * loopCount) >>> Integer.SIZE)
         : Math.floorMod(groupId, loopCount);
   }
 }

@@ -99,6 +99,7 @@ final class HandleFormat {
         .putLong(clusterId.getLeastSignificantBits());
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
   private static String formatBody(String prefix, ByteBuffer body) {
     body.putInt(computeChecksum(prefix, body.array(), body.position()));
     return prefix + ENCODER.encodeToString(Arrays.copyOf(body.array(), body.position()));

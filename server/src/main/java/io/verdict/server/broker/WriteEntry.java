@@ -34,6 +34,7 @@ final class WriteEntry {
   }
 
   /** The base offset and the leader epoch are outside the batch's checksum. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the stored form; constants are only appended.
   static byte[] encodeWrite(WriteRequest request, long sequence, long baseOffset, int leaderEpoch) {
     TransactionId transactionId = request.transactionId();
     return ByteBuffer.allocate(BATCH + request.batch().length)

@@ -90,7 +90,7 @@ final class ProducerDirectory {
               ? List.of()
               : List.of(readDescription(schema, transactionalId, summarizeEpoch(closed, false)));
         },
-        callback::accept);
+        callback);
   }
 
   private void listOpenEpochs(Consumer<@Nullable List<ProducerDescription>> callback) {
@@ -114,7 +114,7 @@ final class ProducerDirectory {
           }
           return producers;
         },
-        callback::accept);
+        callback);
   }
 
   private EpochSummary captureEpoch(ProducerEpoch epoch) {

@@ -207,6 +207,7 @@ final class RocksDbStore implements KeyValueStore {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // A handle's equals is a native call that compares names.
   public void dropTable(long tableId) throws IOException {
     runLocked(
         handleLock.writeLock(),

@@ -97,6 +97,7 @@ final class StoreSchema {
         EPOCH_CODEC.encode(image));
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
   void putIssuedEpoch(StateRecord.OpenEpoch open) {
     byte[] value = EPOCH_ID_CODEC.encode(new EpochId(open.producerId(), open.epoch()));
     String transactionalId = open.transactionalId();

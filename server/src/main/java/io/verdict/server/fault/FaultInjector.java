@@ -51,7 +51,7 @@ public final class FaultInjector {
     disk = new FaultyDisk(fileDisk, () -> activeFaults);
     diskChanges = new DiskChanges(fileDisk);
     diskChanges.applyRequestedChange();
-    Map<EventLoop, ReleaseQueue> releaseQueues = new IdentityHashMap<>();
+    IdentityHashMap<EventLoop, ReleaseQueue> releaseQueues = new IdentityHashMap<>();
     network.getLoops().forEach(loop -> releaseQueues.put(loop, new ReleaseQueue(loop)));
     network.setChannelInterceptor(
         (channel, remoteNode, loop) ->

@@ -167,7 +167,8 @@ final class PartitionCoordinator {
   }
 
   /** Runs an operation whose response comes later, such as when a rebalance completes. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The action only schedules a task.
+  // The action only schedules a task, and futures are compared by identity.
+  @SuppressWarnings({"FutureReturnValueIgnored", "CollectionUndefinedEquality"})
   <T> void executeDeferred(
       BiFunction<
               GroupCoordinatorShard, CompletableFuture<T>, CoordinatorResult<?, CoordinatorRecord>>

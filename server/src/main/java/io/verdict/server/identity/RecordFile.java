@@ -61,7 +61,7 @@ record RecordFile<T>(String path, Codec<T> codec) {
 
   private static int computeChecksum(ByteBuffer buffer, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.array(), 0, length);
+    checksum.update(buffer.slice(0, length));
     return (int) checksum.getValue();
   }
 }

@@ -9,7 +9,6 @@ import io.verdict.protocol.net.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -18,7 +17,8 @@ import java.util.function.Consumer;
 public final class MessageDispatcher implements ConnectionHandler {
   private static final ThrottledLog REFUSALS = new ThrottledLog(MessageDispatcher.class);
 
-  private final Map<Class<?>, BiConsumer<Connection, Message>> handlers = new IdentityHashMap<>();
+  private final IdentityHashMap<Class<?>, BiConsumer<Connection, Message>> handlers =
+      new IdentityHashMap<>();
   private final List<Consumer<Connection>> openListeners = new ArrayList<>();
   private final List<BiConsumer<Connection, CloseReason>> closeListeners = new ArrayList<>();
 

@@ -67,7 +67,6 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.transaction.KeyState;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
@@ -75,7 +74,8 @@ import java.util.function.BiPredicate;
 public final class MessageGuard {
   private final Authorizer authorizer;
   private final ClusterMetadata metadata;
-  private final Map<Class<?>, BiPredicate<Connection, Message>> rules = new IdentityHashMap<>();
+  private final IdentityHashMap<Class<?>, BiPredicate<Connection, Message>> rules =
+      new IdentityHashMap<>();
 
   public MessageGuard(Authorizer authorizer, ClusterMetadata metadata) {
     this.authorizer = authorizer;

@@ -72,6 +72,7 @@ final class AppliedEntries {
     return endPosition - startPosition;
   }
 
+  @SuppressWarnings("EnumOrdinal") // The packed type never leaves this class.
   void addEntry(LogEntry entry, long nextOffset, long maxTimestamp, PagePool pool) {
     appendPayload(entry.payload(), pool);
     if (VALUE_COUNT * getSlotCount() == values.length) {

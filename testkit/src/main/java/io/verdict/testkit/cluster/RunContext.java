@@ -1,6 +1,7 @@
 package io.verdict.testkit.cluster;
 
 import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.FormatMethod;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.MemoryHistory;
 import io.verdict.testkit.simulator.Simulator;
@@ -45,6 +46,7 @@ final class RunContext {
     writeTrace("%s", event);
   }
 
+  @FormatMethod
   void writeTrace(String format, @Nullable Object... arguments) {
     if (traceOutput != null) {
       traceOutput.accept(

@@ -83,12 +83,14 @@ final class FaultRunner implements FaultSchedule, AutoCloseable {
     } finally {
       threads.shutdownNow();
     }
+    long totalNanos = 0;
     for (Event event : outages.createEvents()) {
       history.accept(event);
       if (event instanceof Event.Disruption disruption) {
-        disruptedNanos += disruption.endNanos() - disruption.timeNanos();
+        totalNanos += disruption.endNanos() - disruption.timeNanos();
       }
     }
+    disruptedNanos = totalNanos;
   }
 
   List<FaultOccurrence> getOccurrences() {

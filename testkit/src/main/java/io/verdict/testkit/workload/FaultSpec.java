@@ -212,11 +212,10 @@ public record FaultSpec(
         Arrays.stream(Fault.DiskChange.values())
             .map(change -> change.name().toLowerCase(Locale.ROOT).replace('_', '-'))
             .toList();
-    int index = names.indexOf(text.toLowerCase(Locale.ROOT));
-    if (index < 0) {
+    if (!names.contains(text.toLowerCase(Locale.ROOT))) {
       throw new IllegalArgumentException("expected one of " + names);
     }
-    return Fault.DiskChange.values()[index];
+    return Fault.DiskChange.valueOf(text.toUpperCase(Locale.ROOT).replace('-', '_'));
   }
 
   private static List<FaultTarget> parseTargets(String text) {

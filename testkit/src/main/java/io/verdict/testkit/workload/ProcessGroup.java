@@ -41,7 +41,9 @@ final class ProcessGroup implements Closeable {
       throws IOException {
     long deadlineNanos = System.nanoTime() + LoadProcess.JOIN_TIMEOUT.toNanos();
     listener.setSoTimeout(200);
-    for (List<Integer> missing; !(missing = findMissingAgents(options.agentCount())).isEmpty(); ) {
+    for (List<Integer> missing = findMissingAgents(options.agentCount());
+        !missing.isEmpty();
+        missing = findMissingAgents(options.agentCount())) {
       local.throwIfFailed();
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException(

@@ -63,7 +63,7 @@ class FailoverTest {
     ControllerCluster cluster = startCluster(seed);
     cluster.getNode(cluster.getMetadataLeaderId()).process.kill();
     cluster.getNode(BROKER_ID).process.kill();
-    assertThat(cluster.runUntil(() -> hasFailedOver(cluster))).isLessThan(ofMillis(1_000));
+    assertThat(cluster.runUntil(() -> hasFailedOver(cluster))).isLessThan(ofSeconds(1));
   }
 
   @ParameterizedTest
@@ -167,7 +167,7 @@ class FailoverTest {
         IntStream.range(1, 6).mapToObj(index -> getHost(FIRST_BROKER_ID + index)).toList();
     cluster.simulator.getNetwork().partitionHosts(List.of(getHost(BROKER_ID)), otherHosts);
     assertThat(cluster.runUntil(() -> hasFailedOver(cluster))).isLessThan(ofSeconds(5));
-    cluster.simulator.runFor(ofSeconds(120));
+    cluster.simulator.runFor(Duration.ofMinutes(2));
     assertThat(cluster.getMaxLeaderEpoch()).isEqualTo(2);
   }
 

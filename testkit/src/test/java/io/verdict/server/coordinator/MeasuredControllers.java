@@ -169,8 +169,8 @@ final class MeasuredControllers implements AutoCloseable {
   }
 
   <T> T runCall(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.supplyAsync(call, client.getLoop())
-        .thenCompose(future -> future)
+    return CompletableFuture.completedFuture(call)
+        .thenComposeAsync(Supplier::get, client.getLoop())
         .join();
   }
 

@@ -140,7 +140,7 @@ class OutcomeStorageTest {
     TestReplica replica = new TestReplica(new SimulatedKeyValueStores(simulator.getRandom()));
     appendEntry(new StateRecord.OpenEpoch(0, null, 1, 0, "User:test"));
     int pageCount = 200;
-    for (long sequence = 0; sequence < pageCount * OutcomePage.SIZE; sequence++) {
+    for (long sequence = 0; sequence < (long) pageCount * OutcomePage.SIZE; sequence++) {
       appendEntry(new StateRecord.Commit(new TransactionId(1, 0, 0, sequence), null));
     }
 
@@ -187,12 +187,13 @@ class OutcomeStorageTest {
   }
 
   private void decideTransaction(TransactionId id, RandomGenerator random) {
-    long index = entries.size() + 1;
+    long index = entries.size() + 1L;
     if (random.nextInt(20) > 0) {
       appendEntry(new StateRecord.Commit(id, null));
       model.put(id, new Decision(null, null, 0));
     } else {
-      AbortReason reason = AbortReason.values()[random.nextInt(AbortReason.values().length)];
+      List<AbortReason> reasons = List.of(AbortReason.values());
+      AbortReason reason = reasons.get(random.nextInt(reasons.size()));
       TransactionId winner =
           reason == AbortReason.DUPLICATE_KEY ? new TransactionId(9, 9, 0, index) : null;
       appendEntry(new StateRecord.Abort(id, reason, winner));

@@ -228,6 +228,7 @@ final class GroupFixture {
     return result;
   }
 
+  @SuppressWarnings("TypeParameterUnusedInFormals") // A wrong response type fails the test.
   <T extends ApiMessage> T exchangeRequest(int nodeId, ApiMessage data, int version) {
     return awaitResult(this.<T>sendRequest(nodeId, data, version));
   }

@@ -57,7 +57,7 @@ class LatencyStatisticsTest {
 
   /** Adds a checkout that begins 10 ms after its arrival, from which the other times count too. */
   private void addCheckout(int second, int answerMillis, int lastDeliveryMillis) {
-    long arrival = second * 1_000 * MILLISECOND;
+    long arrival = second * 1_000L * MILLISECOND;
     long begin = arrival + 10 * MILLISECOND;
     long answer = arrival + answerMillis * MILLISECOND;
     long lastDelivery = arrival + lastDeliveryMillis * MILLISECOND;

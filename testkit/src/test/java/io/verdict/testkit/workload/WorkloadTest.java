@@ -36,8 +36,13 @@ class WorkloadTest {
     Path file = directory.resolve("workload");
     Files.writeString(
         file,
-        "\uFEFFTopics = Orders \r\n  TOPIC.Orders.Partitions=7\t\r\nDuration = 1.5 M\r\n"
-            + "idempotency.keys = FALSE\r\nconsumer.mode: Group\r\n");
+        """
+        \uFEFFTopics = Orders \r
+          TOPIC.Orders.Partitions=7\t\r
+        Duration = 1.5 M\r
+        idempotency.keys = FALSE\r
+        consumer.mode: Group\r
+        """);
 
     Workload workload = Workload.readFile(file, Map.of(" Producers ", " 3"));
 
