@@ -21,7 +21,10 @@ final class LoopPacer {
   /** The wake-up delay of a thread that finds a free processor. */
   private static final long UNCONTENDED_DELAY_NANOS = 150_000;
 
-  private static final int INTERVAL_PER_DELAY = 10;
+  /** A longer delay is a pause of the whole process, not contention. */
+  private static final long MAX_DELAY_NANOS = 8_000_000;
+
+  private static final int INTERVAL_PER_DELAY = 15;
 
   private final long maxIntervalNanos;
   private long windowStartNanos;
@@ -44,8 +47,8 @@ final class LoopPacer {
 
   /** Records by how much a wait took longer than requested. */
   void recordWakeUpDelay(long delayNanos) {
-    // The limit discounts a pause of the whole process.
-    windowDelayNanos += Math.max(0, Math.min(delayNanos, maxIntervalNanos / 2));
+
+    windowDelayNanos += Math.max(0, Math.min(delayNanos, MAX_DELAY_NANOS));
     windowDelayCount++;
   }
 

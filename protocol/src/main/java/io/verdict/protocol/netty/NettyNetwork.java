@@ -38,7 +38,11 @@ import org.slf4j.LoggerFactory;
 /** Event loops on daemon threads, connected over TCP. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
 public final class NettyNetwork implements Network {
-  public static final Duration DEFAULT_MAX_PACING_INTERVAL = Duration.ofMillis(10);
+  /** A client's messages go to different sockets, so pacing saves it only wake-ups. */
+  private static final Duration CLIENT_MAX_PACING_INTERVAL = Duration.ofMillis(4);
+
+  /** A node's messages also share frames and fsyncs. */
+  public static final Duration NODE_MAX_PACING_INTERVAL = Duration.ofMillis(30);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int RESOLVER_THREAD_COUNT = 4;
@@ -57,7 +61,7 @@ public final class NettyNetwork implements Network {
   private volatile long wallClockOffsetMillis;
 
   public NettyNetwork(String name, int loopCount, Consumer<Throwable> fatalErrorHandler) {
-    this(name, loopCount, DEFAULT_MAX_PACING_INTERVAL, fatalErrorHandler);
+    this(name, loopCount, CLIENT_MAX_PACING_INTERVAL, fatalErrorHandler);
   }
 
   /**

@@ -57,7 +57,9 @@ public final class ServerProcess {
     int loopCount = getLoopCount(settings);
     boolean isEndTxnRetryRequired = settings.getBoolean(Setting.KAFKA_END_TXN_RETRY);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
-    NettyNetwork network = new NettyNetwork("node", loopCount, ServerProcess::haltProcess);
+    NettyNetwork network =
+        new NettyNetwork(
+            "node", loopCount, NettyNetwork.NODE_MAX_PACING_INTERVAL, ServerProcess::haltProcess);
     network.setAuthenticator(authenticator);
     network.setClientLimits(clientLimits);
     FaultInjector faults =

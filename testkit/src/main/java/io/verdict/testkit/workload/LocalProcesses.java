@@ -18,7 +18,7 @@ final class LocalProcesses implements AutoCloseable {
   /** Leaves descriptors for consumers, files and reconnections. */
   private static final double DESCRIPTOR_UTILIZATION = 0.7;
 
-  private static final int CHECKOUTS_PER_THREAD_SECOND = 5_000;
+  private static final int CHECKOUTS_PER_THREAD_SECOND = 2_000;
 
   private final List<Process> processes = new ArrayList<>();
 
@@ -35,7 +35,7 @@ final class LocalProcesses implements AutoCloseable {
     int threadCount = options.threadCount();
     if (threadCount == BenchmarkOptions.AUTOMATIC) {
       double rate = workload.rate().getPeakRate() / options.agentCount();
-      double coreLimit = Runtime.getRuntime().availableProcessors() / 3.0;
+      double coreLimit = Runtime.getRuntime().availableProcessors() / 2.0;
       double agentThreadCount = Math.min(coreLimit, rate / CHECKOUTS_PER_THREAD_SECOND);
       threadCount = (int) Math.ceil(agentThreadCount / processCount);
     }
@@ -70,7 +70,7 @@ final class LocalProcesses implements AutoCloseable {
       command.addAll(
           List.of(
               "-XX:+UseParallelGC",
-              "-XX:ParallelGCThreads=" + threadCount,
+              "-XX:ParallelGCThreads=" + Math.min(threadCount, 8),
               "-Xmn" + 128 * threadCount + "m",
               "-Xms" + 384 * threadCount + "m",
               "-XX:+AlwaysPreTouch",
