@@ -80,7 +80,9 @@ final class EpochKeeper {
     if (request == null) {
       return;
     }
-    if (RequestTable.isRetriable(response.error())) {
+    // A running producer waits for disk space; a new one is refused.
+    boolean isRefused = response.error() == ErrorCode.DISK_FULL && producerId == NONE;
+    if (RequestTable.isRetriable(response.error()) && !isRefused) {
       openRequests.resendAfterBackoff(request);
       return;
     }

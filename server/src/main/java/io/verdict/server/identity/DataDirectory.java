@@ -23,8 +23,9 @@ public final class DataDirectory {
   public static final String STATE_DIRECTORY = "state";
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String CHECKPOINT_DIRECTORY = "checkpoint";
   private static final List<String> LOG_DIRECTORIES =
-      List.of("wal", "checkpoint", "segments", STATE_DIRECTORY);
+      List.of("wal", CHECKPOINT_DIRECTORY, "segments", STATE_DIRECTORY);
 
   private final Disk disk;
   private final StorageOpener storageOpener;
@@ -101,6 +102,10 @@ public final class DataDirectory {
   }
 
   private NodeStorage recoverStorage() throws IOException {
+    // A run is recorded only after its storage has a checkpoint.
+    if (!identity.endPositions().isEmpty() && !disk.exists(CHECKPOINT_DIRECTORY)) {
+      markSuspect();
+    }
     if (identity.suspect()) {
       setLogsAside();
     }

@@ -1,14 +1,17 @@
 package io.verdict.testkit.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.client.Committed;
+import io.verdict.client.VerdictProducer;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 /** Disks whose free space is below the reserve, on whole clusters. All times are simulated. */
@@ -75,8 +78,15 @@ class FullDiskTest {
 
     assertThat(runCheckout(Api.TRANSACTION, Duration.ofMillis(1))).isEqualTo(Result.REFUSED);
     assertThat(runCheckout(Api.COMMIT_RECORDS, Duration.ofMillis(1))).isEqualTo(Result.REFUSED);
+    var opening =
+        VerdictProducer.openAsync(
+            scenario.cluster.createClientConfig(),
+            new ByteArraySerializer(),
+            new ByteArraySerializer(),
+            producer.getLoop());
     var outcome = scenario.resolveHandle(earlier);
-    scenario.waitUntil(Duration.ofSeconds(1), outcome::isDone);
+    scenario.waitUntil(Duration.ofSeconds(1), () -> outcome.isDone() && opening.isDone());
+    assertThatThrownBy(opening::join).hasMessageContaining("DISK_FULL");
     assertThat(outcome.join()).isInstanceOf(Committed.class);
     assertRecovery();
   }

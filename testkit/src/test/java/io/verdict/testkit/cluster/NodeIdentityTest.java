@@ -3,6 +3,8 @@ package io.verdict.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
+import io.verdict.protocol.log.GroupIds;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -156,6 +158,27 @@ class NodeIdentityTest {
     scenario.waitUntil(Duration.ofSeconds(5), outcome::isDone);
     assertThat(outcome.join()).isInstanceOf(Committed.class);
     scenario.checkPromises();
+  }
+
+  @Test
+  void deletedLogsAreDetectedWithoutAWitness() throws IOException {
+    Scenario scenario = Scenario.startCluster(1, 3, 1);
+    scenario.commitTransaction(scenario.openProducer());
+    SimulatedNode node = scenario.cluster.controllers.get(0);
+    long directoryId = node.getDirectoryId();
+    scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
+    for (String name : List.of("wal", "checkpoint", "segments")) {
+      if (node.disk.exists(name)) {
+        node.disk.rename(name, "deleted-" + name);
+      }
+    }
+
+    node.startProcess();
+    scenario.waitUntil(Duration.ofSeconds(5), node::isServing);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(node.getDirectoryId()).isNotEqualTo(directoryId);
+    assertThat(scenario.cluster.findLeader(GroupIds.getShardGroupId(0))).isNull();
   }
 
   @Test
