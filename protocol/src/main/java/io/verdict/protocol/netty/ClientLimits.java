@@ -19,8 +19,11 @@ public final class ClientLimits {
 
   final int maxFrameBytes;
   private final int maxConnections;
+  private final long maxAcceptedSockets;
+  private final boolean isLimitedByDescriptors;
   private final long maxBufferedBytes;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger socketCount = new AtomicInteger();
   private final AtomicInteger handshakeCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
@@ -29,19 +32,38 @@ public final class ClientLimits {
    *
    * @param maxConnections of native and Kafka clients; separately, of unfinished handshakes
    * @param maxBufferedBytes of native clients' partial frames and unsent responses
+   * @param descriptorLimit of the process. Clients get three quarters of it, and all accepted
+   *     sockets seven eighths, because a node that cannot open a file halts
    */
-  public ClientLimits(int maxConnections, long maxBufferedBytes) {
-    this(maxConnections, maxBufferedBytes, MAX_FRAME_BYTES);
+  public ClientLimits(int maxConnections, long maxBufferedBytes, long descriptorLimit) {
+    this(maxConnections, maxBufferedBytes, descriptorLimit, MAX_FRAME_BYTES);
   }
 
-  private ClientLimits(int maxConnections, long maxBufferedBytes, int maxFrameBytes) {
-    this.maxConnections = maxConnections;
+  private ClientLimits(
+      int maxConnections, long maxBufferedBytes, long descriptorLimit, int maxFrameBytes) {
+    this.maxConnections = (int) Math.min(maxConnections, descriptorLimit / 4 * 3);
+    this.maxAcceptedSockets = descriptorLimit / 8 * 7;
+    this.isLimitedByDescriptors = this.maxConnections < maxConnections;
     this.maxBufferedBytes = maxBufferedBytes;
     this.maxFrameBytes = maxFrameBytes;
   }
 
   static ClientLimits createUnlimited() {
-    return new ClientLimits(Integer.MAX_VALUE, Long.MAX_VALUE, Network.MAX_MESSAGE_BYTES);
+    return new ClientLimits(
+        Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Network.MAX_MESSAGE_BYTES);
+  }
+
+  /**
+   * Returns false if {@code channel} must be closed at once; otherwise counts it until it closes.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  boolean admitSocket(Channel channel) {
+    if (socketCount.incrementAndGet() > maxAcceptedSockets) {
+      socketCount.decrementAndGet();
+      return false;
+    }
+    channel.closeFuture().addListener(unused -> socketCount.decrementAndGet());
+    return true;
   }
 
   /** Counts {@code channel} until it closes, and returns false if it exceeds the limit. */
@@ -66,6 +88,10 @@ public final class ClientLimits {
   }
 
   String describeConnectionLimit() {
-    return "The node has reached max.connections=" + maxConnections;
+    return isLimitedByDescriptors
+        ? "The node has "
+            + maxConnections
+            + " client connections, the most that its file descriptor limit allows"
+        : "The node has reached max.connections=" + maxConnections;
   }
 }

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
@@ -44,6 +45,7 @@ public final class NettyNetwork implements Network {
   /** A node's messages also share frames and fsyncs. */
   public static final Duration NODE_MAX_PACING_INTERVAL = Duration.ofMillis(30);
 
+  private static final ThrottledLog SOCKET_REFUSALS = new ThrottledLog(NettyNetwork.class);
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_RESOLUTIONS = 65_536;
@@ -270,6 +272,12 @@ public final class NettyNetwork implements Network {
       try {
         SocketTransport.configureChannel(channel);
       } catch (ChannelException failure) {
+        channel.unsafe().closeForcibly();
+        return;
+      }
+      if (!clientLimits.admitSocket(channel)) {
+        SOCKET_REFUSALS.logEvent(
+            () -> "Closing a new connection: too few file descriptors are free");
         channel.unsafe().closeForcibly();
         return;
       }

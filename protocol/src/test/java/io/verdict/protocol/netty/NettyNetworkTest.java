@@ -260,7 +260,7 @@ class NettyNetworkTest {
 
   @Test
   void closesClientWhosePartialFrameExceedsTheNodeLimit() throws Exception {
-    server.setClientLimits(new ClientLimits(10, 10_000));
+    server.setClientLimits(new ClientLimits(10, 10_000, 1_000));
     try (Socket socket = new Socket(address.host(), address.port())) {
       exchangeHandshake(socket, 1, 1);
       socket.getOutputStream().write(ByteBuffer.allocate(30_000).putInt(1 << 20).array());
@@ -273,6 +273,20 @@ class NettyNetworkTest {
       socket.setSoTimeout(300);
       assertThatThrownBy(() -> socket.getInputStream().read())
           .isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void keepsAnEighthOfTheDescriptorsFree() throws Exception {
+    server.setClientLimits(new ClientLimits(1_000, 10_000, 8));
+    for (int count = 0; count < 6; count++) {
+      connectAndSend(0);
+      clientHandler.peers.take();
+    }
+    try (Socket unfinished = new Socket(address.host(), address.port());
+        Socket refused = new Socket(address.host(), address.port())) {
+      assertThat(refused.getInputStream().read()).isEqualTo(-1);
+      assertThat(exchangeHandshake(unfinished, 1, 1)).asString().contains("file descriptor limit");
     }
   }
 

@@ -31,7 +31,7 @@ public record CoordinatorConfig(
           100_000,
           200_000,
           256L << 20,
-          16_000);
+          12_000);
 
   /** Keys are stored 2% longer, in case a leader's monotonic clock runs fast. */
   private static final int DRIFT_MARGIN_DIVISOR = 50;

@@ -6,6 +6,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.server.runtime.LoopContext;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Tells producers to commit through brokers while a shard's leader is busy. That costs a round trip
@@ -15,6 +16,9 @@ final class RelayAdvisor {
   private static final int ADVICE_MILLIS = 5_000;
   private static final long WINDOW_NANOS = 1_000_000_000;
 
+  /** The announcements to one producer take as many packets as two commits per second. */
+  private static final int COMMIT_RATE_PER_PRODUCER = 2;
+
   /** With fewer brokers per controller, the packets would cost the brokers as much. */
   private static final int MIN_BROKERS_PER_CONTROLLER = 4;
 
@@ -22,6 +26,7 @@ final class RelayAdvisor {
   private final Clock clock;
   private final int thresholdRate;
   private final RelayAdvice advice;
+  private final LongHashSet producerIds = new LongHashSet();
   private long windowStartNanos;
   private long commitCount;
   private boolean isBusy;
@@ -35,7 +40,8 @@ final class RelayAdvisor {
   }
 
   /** Counts a commit, and advises its producer if that sent it directly. */
-  void onCommit(Connection requester) {
+  void onCommit(long producerId, Connection requester) {
+    producerIds.add(producerId);
     commitCount++;
     if (isBusy && !(requester instanceof RelayedConnection) && requester.getPeer().node() == null) {
       requester.send(advice);
@@ -45,11 +51,12 @@ final class RelayAdvisor {
   void onTick() {
     long elapsedNanos = clock.getMonotonicNanos() - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      isBusy =
-          thresholdRate == 0
-              || (commitCount * 1e9 / elapsedNanos >= thresholdRate && hasEnoughBrokers());
+      double rate =
+          commitCount * 1e9 / elapsedNanos + COMMIT_RATE_PER_PRODUCER * producerIds.size();
+      isBusy = thresholdRate == 0 || (rate >= thresholdRate && hasEnoughBrokers());
       windowStartNanos += elapsedNanos;
       commitCount = 0;
+      producerIds.clear();
     }
   }
 

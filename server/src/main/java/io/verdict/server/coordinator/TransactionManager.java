@@ -333,7 +333,7 @@ final class TransactionManager {
     pendingDecisions.remove(id);
     if (pending.request.commit()) {
       pendingCommitCount--;
-      relayAdvisor.onCommit(pending.request.requester().connection());
+      relayAdvisor.onCommit(id.producerId(), pending.request.requester().connection());
     }
     AbortReason abortReason = decision.abortReason();
     if (abortReason == null) {

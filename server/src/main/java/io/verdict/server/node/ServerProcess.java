@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.ClientLimits;
@@ -52,7 +53,8 @@ public final class ServerProcess {
     ClientLimits clientLimits =
         new ClientLimits(
             settings.getInteger(Setting.MAX_CONNECTIONS, 1, Integer.MAX_VALUE),
-            Runtime.getRuntime().maxMemory() / 4);
+            Runtime.getRuntime().maxMemory() / 4,
+            getDescriptorLimit());
     ComponentConfigs components = ComponentConfigs.parseSettings(settings);
     int loopCount = getLoopCount(settings);
     boolean isEndTxnRetryRequired = settings.getBoolean(Setting.KAFKA_END_TXN_RETRY);
@@ -114,6 +116,12 @@ public final class ServerProcess {
       LOG.warn("Stopping before every leadership was handed over");
     }
     LOG.info("Stopped");
+  }
+
+  private static long getDescriptorLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
   }
 
   private static int getLoopCount(Settings settings) {
