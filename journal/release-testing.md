@@ -8,3 +8,25 @@
 
 The first guess for the first bug was the directory lock. The failing assertion was a health check 120 s
 later, which a lock race cannot explain; a shell loop of the same steps reproduced it in the second batch.
+
+## Replacing a controller under another id or address
+
+The nodes handled it at the first attempt, because a leader takes its target voters from its own
+`controllers` setting. Reading the client showed the gap: it asked for the list of controllers again only
+when all of them were silent, so a running client would never reach a new one, and a shard that moved there
+would stay unavailable to it. It now asks a responsive controller once a second while any controller is
+silent or any shard has no known leader. `ControllerReplacementIT` moves every shard to the replacement.
+
+One run of the manual's procedures, on 5 controllers and 3 brokers at 500 checkouts/s for 150 s: replace
+controller 5 by 20, restart the 7 other nodes with SIGTERM, add a broker, rebalance, drain and unregister
+another. 74,304 checkouts committed and none failed; the longest took 721 ms on 12 shared cores. The history
+check passed, and `audit` compared 689,022 markers without a disagreement.
+
+## Smaller findings
+
+- `cluster start --set` on an existing cluster was silently ignored. It is now an error.
+- The sample configurations listened on all interfaces without security settings, so a node refused them.
+- On JDK 25 every command printed four lines about native access.
+- On 2 cores the demo's second kill came after the load had ended, because it waited for the first node's start.
+- Not changed: two controllers that get SIGTERM together hand their leaderships back and forth every 50 ms
+  until the 3 s limit, about 60 terms. Nothing is lost, and a rolling restart never does it.
