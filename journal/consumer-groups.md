@@ -104,3 +104,5 @@ groups with 45 s sessions; it lost nothing, but a reader waited for 84 s.
   could get the offset before a committed transaction and repeat its input. Treating every request
   as stable would starve lag monitors on a busy group, which nearly always has a pending
   transaction. Such a request instead waits for the transactions that were pending when it arrived.
+- A JoinGroup without a member id leaves a pending member in memory for up to 30 minutes, and writes
+  no record, so no limit covered a client that repeated it. `JoinBudget` now does.

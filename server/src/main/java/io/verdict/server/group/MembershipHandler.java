@@ -68,12 +68,17 @@ final class MembershipHandler {
     callCoordinator(
         data.groupId(),
         reply,
-        (coordinator, result) ->
+        (coordinator, result) -> {
+          if (coordinator.getJoinBudget().reserveMemory(data, request.getSizeBytes())) {
             coordinator.executeDeferred(
                 (groups, future) ->
                     groups.classicGroupJoin(
                         client, data, future, /* topologyCleanupHandled= */ true),
-                result));
+                result);
+          } else {
+            result.sendError(Errors.COORDINATOR_NOT_AVAILABLE);
+          }
+        });
   }
 
   void syncGroup(SyncGroupRequestData data) {

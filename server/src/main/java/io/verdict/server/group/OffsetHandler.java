@@ -72,16 +72,10 @@ final class OffsetHandler {
       OffsetCommitRequestTopic requested, OffsetCommitResponse.Builder response) {
     Topic topic = validator.resolveTopic(Operation.READ, requested.name(), requested.topicId());
     requested.setName(topic.name()).setTopicId(topic.id());
-    requested
-        .partitions()
-        .removeIf(
-            partition -> {
-              Errors error = topic.checkPartition(partition.partitionIndex());
-              if (error != Errors.NONE) {
-                response.addPartition(topic.id(), topic.name(), partition.partitionIndex(), error);
-              }
-              return error != Errors.NONE;
-            });
+    topic.removeInvalidPartitions(
+        requested.partitions(),
+        partition -> partition.partitionIndex(),
+        (error, index) -> response.addPartition(topic.id(), topic.name(), index, error));
   }
 
   void fetchOffsets(OffsetFetchRequestData data) {
@@ -193,16 +187,10 @@ final class OffsetHandler {
                   !seenPartitions.add(
                       new TopicPartition(requested.name(), partition.partitionIndex())));
       Topic topic = validator.resolveTopic(Operation.READ, requested.name(), Uuid.ZERO_UUID);
-      requested
-          .partitions()
-          .removeIf(
-              partition -> {
-                Errors error = topic.checkPartition(partition.partitionIndex());
-                if (error != Errors.NONE) {
-                  response.addPartition(topic.name(), partition.partitionIndex(), error);
-                }
-                return error != Errors.NONE;
-              });
+      topic.removeInvalidPartitions(
+          requested.partitions(),
+          partition -> partition.partitionIndex(),
+          (error, index) -> response.addPartition(topic.name(), index, error));
     }
     Reply<OffsetDeleteResponseData> reply =
         new Reply<>(

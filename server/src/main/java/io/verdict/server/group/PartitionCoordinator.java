@@ -59,6 +59,7 @@ final class PartitionCoordinator {
   private final SnapshotRegistry snapshots = new SnapshotRegistry(new LogContext());
   private final OffsetsLog log;
   private final SessionTracker sessions;
+  private final JoinBudget joinBudget;
   private final CoordinatorTimers timers;
   private final PendingTransactions transactions;
   private final GroupCoordinatorShard groups;
@@ -86,6 +87,7 @@ final class PartitionCoordinator {
     this.leaderEpoch = partition.getLeaderEpoch();
     this.log = new OffsetsLog(keyedLog, this::close);
     this.sessions = new SessionTracker(context.loop());
+    this.joinBudget = new JoinBudget(context.loop());
     this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, timers);
@@ -121,6 +123,10 @@ final class PartitionCoordinator {
         && !partition.isDeleted()
         && partition.isLeader()
         && partition.getLeaderEpoch() == leaderEpoch;
+  }
+
+  JoinBudget getJoinBudget() {
+    return joinBudget;
   }
 
   PendingTransactions getTransactions() {
@@ -281,6 +287,7 @@ final class PartitionCoordinator {
   }
 
   private void runMaintenance() {
+    joinBudget.releaseExpiredReservations();
     ErrorCode error = partition.getReplica().getAppendError();
     if (!isActive() || error == ErrorCode.NO_QUORUM) {
       // An isolated leader never hears of its successor, and its clients must look for that one.

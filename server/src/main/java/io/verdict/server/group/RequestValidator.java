@@ -6,6 +6,9 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.KafkaTypes;
 import io.verdict.server.runtime.LoopContext;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -20,10 +23,19 @@ record RequestValidator(LoopContext context, String principal) {
    * @param id zero if the name is unknown, or if the client may not use it
    */
   record Topic(String name, Uuid id, int partitionCount, Errors error) {
-    Errors checkPartition(int partitionIndex) {
-      return error == Errors.NONE && (partitionIndex < 0 || partitionIndex >= partitionCount)
-          ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-          : error;
+    /** Removes the partitions that may not be used, and reports each one's error and index. */
+    <P> void removeInvalidPartitions(
+        List<P> partitions, ToIntFunction<P> getIndex, ObjIntConsumer<Errors> onRemoval) {
+      partitions.removeIf(
+          partition -> {
+            int index = getIndex.applyAsInt(partition);
+            if (error == Errors.NONE && index >= 0 && index < partitionCount) {
+              return false;
+            }
+            onRemoval.accept(
+                error == Errors.NONE ? Errors.UNKNOWN_TOPIC_OR_PARTITION : error, index);
+            return true;
+          });
     }
   }
 

@@ -135,21 +135,16 @@ final class TransactionalOffsetHandler {
     requested.setName(topic.name()).setTopicId(topic.id());
     TxnOffsetCommitResponseTopic refused =
         new TxnOffsetCommitResponseTopic().setName(topic.name()).setTopicId(topic.id());
-    requested
-        .partitions()
-        .removeIf(
-            partition -> {
-              Errors error = topic.checkPartition(partition.partitionIndex());
-              if (error != Errors.NONE) {
-                refused
-                    .partitions()
-                    .add(
-                        new TxnOffsetCommitResponsePartition()
-                            .setPartitionIndex(partition.partitionIndex())
-                            .setErrorCode(error.code()));
-              }
-              return error != Errors.NONE;
-            });
+    topic.removeInvalidPartitions(
+        requested.partitions(),
+        partition -> partition.partitionIndex(),
+        (error, index) ->
+            refused
+                .partitions()
+                .add(
+                    new TxnOffsetCommitResponsePartition()
+                        .setPartitionIndex(index)
+                        .setErrorCode(error.code())));
     return refused;
   }
 

@@ -2,7 +2,7 @@ package io.verdict.server.kafka;
 
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.server.broker.Partition;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,7 +36,7 @@ final class AdminForwarder {
 
   /** Returns null unless {@code topicName} is the topic that only the cluster may change. */
   static @Nullable ApiError refuseInternalTopic(String topicName) {
-    return topicName.equals(Partition.CONSUMER_OFFSETS_TOPIC)
+    return topicName.equals(OffsetsTopic.NAME)
         ? new ApiError(Errors.INVALID_TOPIC_EXCEPTION, "Topic '" + topicName + "' is internal")
         : null;
   }

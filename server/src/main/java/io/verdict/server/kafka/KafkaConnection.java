@@ -242,7 +242,7 @@ public final class KafkaConnection {
   private void sendResponses() {
     while (!activeRequests.isEmpty() && activeRequests.getFirst().isComplete()) {
       KafkaRequest request = activeRequests.removeFirst();
-      requestBudget.releaseBytes(request.sizeBytes);
+      requestBudget.releaseBytes(request.getSizeBytes());
       hasRecentActivity = true;
       ByteBuffer response = request.getResponse();
       if (response != null && !isClosed) {

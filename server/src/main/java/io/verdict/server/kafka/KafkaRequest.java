@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that awaits its response. It is confined to its connection's event loop. */
 public final class KafkaRequest {
-  final int sizeBytes;
+  private final int sizeBytes;
 
   private final KafkaConnection connection;
   private final RequestHeader header;
@@ -34,6 +34,10 @@ public final class KafkaRequest {
     return connection
         .getAuthorizer()
         .isAllowed(connection.getPrincipal(), operation, type, resourceName);
+  }
+
+  public int getSizeBytes() {
+    return sizeBytes;
   }
 
   public RequestHeader getHeader() {

@@ -3,11 +3,11 @@ package io.verdict.server.kafka;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
-import io.verdict.server.broker.Partition;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -135,7 +135,7 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         new MetadataResponseTopic()
             .setName(topic.name())
             .setTopicId(KafkaTypes.toKafkaUuid(topic.topicId()))
-            .setIsInternal(topic.name().equals(Partition.CONSUMER_OFFSETS_TOPIC));
+            .setIsInternal(topic.name().equals(OffsetsTopic.NAME));
     for (int groupId : topic.groupIds()) {
       PartitionMetadata partition = Objects.requireNonNull(metadata.getPartition(groupId));
       result.partitions().add(describePartition(metadata, partition));

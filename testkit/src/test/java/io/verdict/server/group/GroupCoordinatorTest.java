@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -18,6 +20,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -179,6 +182,29 @@ class GroupCoordinatorTest {
     }
 
     assertThat(fixture.waitForStableOffset()).isEqualTo(42);
+  }
+
+  /** Each join without a member id leaves a pending member behind, for its session timeout. */
+  @Test
+  void limitsTheMemoryOfMembersThatNeverFinishJoining() {
+    fixture.commitOffset(0);
+    JoinGroupRequestData join =
+        new JoinGroupRequestData()
+            .setGroupId(GROUP)
+            .setProtocolType("test")
+            .setSessionTimeoutMs(10_000);
+    join.protocols()
+        .add(new JoinGroupRequestProtocol().setName("range").setMetadata(new byte[3 << 20]));
+    int coordinator = fixture.findCoordinator();
+    Supplier<Errors> sendJoin =
+        () ->
+            Errors.forCode(
+                fixture.<JoinGroupResponseData>exchangeRequest(coordinator, join, 5).errorCode());
+
+    assertThat(Stream.generate(sendJoin).limit(10)).containsOnly(Errors.MEMBER_ID_REQUIRED);
+    assertThat(sendJoin.get()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    fixture.simulator.runFor(Duration.ofSeconds(12));
+    assertThat(sendJoin.get()).isEqualTo(Errors.MEMBER_ID_REQUIRED);
   }
 
   @Test

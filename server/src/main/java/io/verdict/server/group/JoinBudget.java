@@ -1,0 +1,50 @@
+package io.verdict.server.group;
+
+import io.verdict.protocol.net.Clock;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+
+/**
+ * Limits the memory of one coordinator's joining classic members. The state machine keeps them for
+ * a session timeout without writing a record, so the limit on the log's state does not cover them.
+ */
+final class JoinBudget {
+  private static final long MAX_BYTES = 32 << 20;
+  private static final long MEMBER_OVERHEAD_BYTES = 512;
+
+  private final Clock clock;
+  private final Map<Object, Reservation> reservations = new HashMap<>();
+  private long reservedBytes;
+
+  private record MemberKey(String consumerGroupId, String memberId) {}
+
+  private record Reservation(long sizeBytes, long expiryNanos) {}
+
+  JoinBudget(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns false if {@code join} must be refused. It replaces its member's earlier join. */
+  boolean reserveMemory(JoinGroupRequestData join, int requestBytes) {
+    Object key =
+        join.memberId().isEmpty() ? new Object() : new MemberKey(join.groupId(), join.memberId());
+    Reservation previous = reservations.get(key);
+    long sizeBytes = MEMBER_OVERHEAD_BYTES + requestBytes;
+    long addedBytes = sizeBytes - (previous == null ? 0 : previous.sizeBytes());
+    if (reservedBytes + addedBytes > MAX_BYTES) {
+      return false;
+    }
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(join.sessionTimeoutMs());
+    reservations.put(key, new Reservation(sizeBytes, clock.getMonotonicNanos() + timeoutNanos));
+    reservedBytes += addedBytes;
+    return true;
+  }
+
+  void releaseExpiredReservations() {
+    long nowNanos = clock.getMonotonicNanos();
+    reservations.values().removeIf(reservation -> reservation.expiryNanos() <= nowNanos);
+    reservedBytes = reservations.values().stream().mapToLong(Reservation::sizeBytes).sum();
+  }
+}
