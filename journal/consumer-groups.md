@@ -106,3 +106,6 @@ groups with 45 s sessions; it lost nothing, but a reader waited for 84 s.
   transaction. Such a request instead waits for the transactions that were pending when it arrived.
 - A JoinGroup without a member id leaves a pending member in memory for up to 30 minutes, and writes
   no record, so no limit covered a client that repeated it. `JoinBudget` now does.
+- A new coordinator took its time from the wall clock. One whose clock was ahead by the retention
+  period deleted the offsets of idle groups, which would then read their topics again. Its time now
+  continues from the latest stored timestamp.

@@ -58,6 +58,7 @@ final class PartitionCoordinator {
   private final int leaderEpoch;
   private final SnapshotRegistry snapshots = new SnapshotRegistry(new LogContext());
   private final OffsetsLog log;
+  private final OffsetsClock clock;
   private final SessionTracker sessions;
   private final JoinBudget joinBudget;
   private final CoordinatorTimers timers;
@@ -86,11 +87,12 @@ final class PartitionCoordinator {
     this.partition = partition;
     this.leaderEpoch = partition.getLeaderEpoch();
     this.log = new OffsetsLog(keyedLog, this::close);
+    this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
     this.joinBudget = new JoinBudget(context.loop());
     this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
     this.transactions = new PendingTransactions(context, writeHandler);
-    this.groups = factory.createStateMachine(context, snapshots, timers);
+    this.groups = factory.createStateMachine(context, snapshots, clock, timers);
     this.topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
     this.maintenanceTimer =
         context.loop().scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -103,6 +105,7 @@ final class PartitionCoordinator {
     Set<DeletedTopic> deletedTopics = new LinkedHashSet<>();
     log.replayRecords(
         (offset, transactionId, record) -> {
+          clock.restoreTime(record);
           applyRecord(offset, transactionId, record);
           if (record.key() instanceof OffsetCommitKey key
               && record.value() != null

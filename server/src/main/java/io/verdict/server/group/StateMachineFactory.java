@@ -8,19 +8,16 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.protocol.net.Clock;
 import io.verdict.server.runtime.LoopContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -83,7 +80,10 @@ final class StateMachineFactory {
   }
 
   GroupCoordinatorShard createStateMachine(
-      LoopContext context, SnapshotRegistry snapshots, CoordinatorTimers timers) {
+      LoopContext context,
+      SnapshotRegistry snapshots,
+      OffsetsClock clock,
+      CoordinatorTimers timers) {
     Plugin<Authorizer> authorizer =
         Plugin.wrapInstance(new TopicAuthorizer(context), null, "authorizer");
     GroupCoordinatorShard.Builder builder =
@@ -91,7 +91,7 @@ final class StateMachineFactory {
     builder.withAuthorizerPlugin(Optional.of(authorizer));
     return builder
         .withSnapshotRegistry(snapshots)
-        .withTime(new LoopTime(context.loop()))
+        .withTime(clock)
         .withTimer(timers)
         .withExecutor(timers)
         .withCoordinatorMetrics(createMetrics())
@@ -135,33 +135,6 @@ final class StateMachineFactory {
           offsetsRetentionMs(),
           MIN_CHECK_INTERVAL_MILLIS,
           OFFSETS_RETENTION_CHECK_INTERVAL_MS_DEFAULT);
-    }
-  }
-
-  /** Follows the monotonic clock from its creation, so a step of the wall clock expires nothing. */
-  private static final class LoopTime implements Time {
-    private final Clock clock;
-    private final long originMillis;
-
-    LoopTime(Clock clock) {
-      this.clock = clock;
-      this.originMillis =
-          clock.getWallClockMillis() - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
-    }
-
-    @Override
-    public long milliseconds() {
-      return originMillis + hiResClockMs();
-    }
-
-    @Override
-    public long nanoseconds() {
-      return clock.getMonotonicNanos();
-    }
-
-    @Override
-    public void sleep(long durationMillis) {
-      throw new UnsupportedOperationException("An event loop must not sleep");
     }
   }
 }

@@ -164,6 +164,24 @@ class GroupCoordinatorTest {
   }
 
   @Test
+  void keepsOffsetsWhenTheNextCoordinatorsClockIsAhead() {
+    fixture.findCoordinator();
+    configureOffsetsTopic(Map.of("retention.ms", "60000"));
+    fixture.commitOffset(1);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fixture.getProcess(nodeId).stepWallClock(Duration.ofDays(30));
+    }
+    fixture.failOverCoordinator();
+    // The first scan for expired offsets is one retention period after the load.
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    configureOffsetsTopic(Map.of("retention.ms", "600000"));
+    fixture.simulator.runFor(Duration.ofSeconds(90));
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(1);
+  }
+
+  @Test
   void keepsOffsetWhoseSegmentWasDeleted() {
     fixture.commitOffset(42);
     configureOffsetsTopic(Map.of("segment.bytes", "20000", "retention.bytes", "20000"));
