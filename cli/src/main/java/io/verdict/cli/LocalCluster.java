@@ -32,12 +32,12 @@ record LocalCluster(List<LocalNode> nodes) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int RACK_COUNT = 3;
 
-  /** Compiling takes 60% less time and the code runs 7% slower; see journal/optimization.md. */
+  /** Shortens the time that each JVM spends compiling; see journal/optimization.md. */
   private static final List<String> SHARED_PROCESSOR_OPTIONS =
       List.of(
           "-XX:+UseSerialGC",
-          "-XX:FreqInlineSize=50",
-          "-XX:InlineSmallCode=500",
+          "-XX:FreqInlineSize=150",
+          "-XX:InlineSmallCode=1000",
           "-XX:LoopOptsCount=5",
           "-XX:LoopUnrollLimit=0");
 

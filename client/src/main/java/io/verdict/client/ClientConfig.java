@@ -30,6 +30,9 @@ final class ClientConfig {
   /** Leaves time to deliver the outcome within the promised 10 s, even from the watchdog. */
   private static final int MAX_COMMIT_TIMEOUT_MILLIS = 9_500;
 
+  /** Also leaves time for a borrowed event loop, which has no watchdog, to lag under load. */
+  private static final int DEFAULT_COMMIT_TIMEOUT_MILLIS = 9_000;
+
   private static final ConfigDef DEFINITION = new ConfigDef();
 
   static {
@@ -48,7 +51,7 @@ final class ClientConfig {
     define(
         "commit.timeout.ms",
         ConfigDef.Type.INT,
-        MAX_COMMIT_TIMEOUT_MILLIS,
+        DEFAULT_COMMIT_TIMEOUT_MILLIS,
         between(1, MAX_COMMIT_TIMEOUT_MILLIS));
     define(
         "max.in.flight.transactions",
