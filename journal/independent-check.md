@@ -1,0 +1,147 @@
+# The independent check
+
+The simulator, `bench` and `check` were written together with the system, so they can share its
+misunderstandings. `independent-check/` was written afterwards by a model that had written none of
+the code, from the brief, the README, `docs/` and the client's public classes, without reading
+`testkit/history` or `testkit/workload`. [The manual page](../docs/independent-check.md) has the commands.
+
+## The promises
+
+| Promise | Source | Violations that test it |
+|---|---|---|
+| A commit call returns one of three answers within 10 s | brief; guarantee 1 | `FAILED_COMMIT_CALL`, `LATE_COMMIT_CALL` |
+| A handle resolves within 10 s of a reachable controller majority, from any client | brief; 2 | `LATE_RESOLUTION`, `FAILED_QUERY`, `UNRESOLVED` |
+| The answer, and its log position, never change | brief; 2; client guide | `CHANGED_ANSWER`, `CHANGED_LOG_INDEX` |
+| Committed means durable on majorities, until retention | brief; 3 | `LOST_TRANSACTION`, `COMMIT_WITHOUT_QUORUM`, `READER_FAILURE` |
+| All records or none, at any isolation level | brief; 4 | `PARTIAL_TRANSACTION`, `ABORTED_READ`, `CORRUPT_RECORD` |
+| Each record at one offset, the one that the commit reported | 4; client guide | `DUPLICATE_RECORD`, `OFFSET_CONFLICT` |
+| Partition, send, flush and real-time order | brief; 4 | `DELIVERY_ORDER`, `SEND_ORDER`, `FLUSH_ORDER`, `REAL_TIME_ORDER` |
+| An older epoch commits nothing after a new one has opened; of two concurrent openings one loses | brief; 5 | `FENCED_COMMIT` |
+| An expired transaction is aborted, and readers advance within timeout + 15 s | brief; 6 | `EXPIRED_COMMIT`, `LATE_DELIVERY` |
+| Refusal at once without a quorum | brief; 7 | `MISSING_REFUSAL` |
+| A key commits at most once; `ABORTED` means closed; a duplicate names the winner | README; 8 | `KEY_COMMITTED_TWICE`, `CLOSED_KEY_COMMITTED`, `WRONG_WINNER` |
+| A lookup finds a key that was committed before it began | `KeyStatus` | `STALE_LOOKUP` |
+| Consume, transform, produce processes each input once | client guide | the checks of guarantees 3 and 4, on the copy |
+| An empty disk rejoins by itself; a wrong clock costs only time | 3; operations | all of them, under those faults |
+
+Not checked here: stock producers and non-Java clients, KIP-848 groups, resolution with every broker
+down, the expiry of keys and key handles, old, corrupt and full disks, `recover`, reassignment,
+interrupted and closed clients, security, the HTTP API, input limits and performance figures. The
+project's own tests cover those.
+
+## Method
+
+A recorder has 16 producers and 400 to 600 threads, and one monotonic clock, so every order that it
+checks is exact. After the last fault, new clients resolve every handle and key and read everything
+from offset 0. That finds a record that was lost after its delivery, which `check` cannot.
+`CorruptedHistoryTest` applies 42 corruptions to a valid history, expects exactly the named
+violations, and requires a corruption for each kind of violation.
+
+The separate virtual machines were 5 controllers with 4 cores, 9 brokers with 6 cores in 3 racks, 2
+recorders on one topic, and 3 machines that ran `bench` with `workloads/checkout` as background load.
+A round trip took 3 to 4 ms, and traffic went through tunnels that used the machines' own cores. A
+power loss dropped unsynced writes; partitions dropped packets.
+
+## Runs
+
+Counts are the recorders' own; they leave out the background load. Every committed record was
+delivered three times: live, in the re-read, and through the copy.
+
+| Run | Where | Commit | Background load | Transactions | Committed | Of those, answered `UNKNOWN` | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | separate machines, 540 s | 3b18d11 | 40,000/s offered | 474,868 | 252,514 | 679 | No wrong answer. 401 late resolutions and 5 late deliveries: findings 2 and 3. |
+| 2 | the same cluster afterwards, 235 s | 3b18d11 | 15,000/s offered | 95,607 | 14,577 | 5 | No wrong answer, but 70% of the checkouts failed: finding 1. Also 170 late resolutions, 55 late deliveries and an incomplete copy. |
+| 3 | one machine, 3 controllers and 4 brokers, 170 s | a4fa68f | none | 142,657 | 89,778 | 152 | Passed, with the outage ending when a majority listened. Counted from the restart command, 60 resolutions took up to 12.3 s. |
+| 4 | separate machines, 350 s | 09b0bad | 40,000/s offered | 189,032 on one recorder | 108,776 | 484 | Both recorders passed. The other one's counts were not kept, except for its 1,043,296 records. |
+
+| Run | Faults |
+|---|---|
+| 1 | One controller isolated; three isolated from each other and the rest; one-way partitions of a controller and a broker, in each direction; partial partitions among controllers, between racks, between a recorder and three nodes, and between controllers and a rack; a recorder isolated for 24 s; pauses of three and of two controllers; power loss of a controller, a rack, two racks, three controllers, and twice of every node; disks limited to 20 operations per second; clocks stepped by ±2 days and back; a broker wiped; a controller's machine destroyed and replaced. |
+| 2 | A recorder isolated; a partial partition; the controller majority cut off for 28 s; twice the power loss of every node, once with slow disks. |
+| 3 | Kills of single nodes, of two brokers and of all nodes; pauses of single nodes and twice of the controller majority. |
+| 4 | Three controllers isolated; clocks stepped by ±10 days and back; a partition between racks; power loss of every node; a recorder isolated; a broker wiped; a controller wiped while two others were paused; three controllers paused. |
+
+| Longest, with the quorums reachable | Limit | Run 3 | Run 4 |
+|---|---|---|---|
+| Commit call | 10 s | 9.6 s | 9.6 s |
+| Resolution | 10 s | 4.4 s | 4.8 s |
+| Delivery | 5 + 15 s | 8.4 s | 15.6 s |
+| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s |
+| Refusal | at once | under 1 ms | 15 ms |
+
+## Findings
+
+### 1. A step of the wall clock deleted records or filled the disk (fixed)
+
+In run 2 only 30% of the checkouts committed, before any fault of that run. That is (2/3)³, the
+share that avoids one of three replica sets, and the controller had logged two brokers of one set
+as `DISK_IMPAIRED`. Those were the three brokers whose clocks run 1 had stepped two days ahead and
+back. Segments carried the wall-clock time of their last entry, so the ones written meanwhile would
+not expire for two days, and retention deletes only a prefix. (The full disks are inferred: they
+were at up to 72% when last measured, three minutes earlier.) The same code deleted every record,
+read or not, when the clock stepped forward by more than the retention time.
+
+Keys and group offsets had tests for clock steps, and records had none; the simulator steps clocks
+by an hour at most. Segments now age by `StorageClock`. Two tests in `RetentionTest` fail without it.
+The cost is that retention does not count the time for which a broker is stopped.
+
+Reading the other users of the wall clock showed that a new group coordinator whose clock was ahead
+expired consumer offsets. That was fixed too (cd5a770). Run 4 stepped clocks past the retention time
+of 7 days, lost nothing, and ended with its disks at 28%.
+
+### 2. Resolutions were late under sustained overload (not seen again)
+
+Run 1 offered more than its 9 brokers could carry once a backlog had built up: 500,000 checkouts were
+pending, commit calls timed out, and throughput fell to between 5,000 and 30,000 per second. Most of
+its late resolutions come from restarts (see below). About 75 do not: after two paused controllers
+resumed, while a replaced one was catching up, they took up to 15 s with a majority reachable.
+The suspected cause is that clients resent everything pending each second to saturated nodes.
+Clients now refuse new transactions while their calls queue, and resend less often (61ff51d). Run 4
+repeated the scenario, and its longest resolution took 4.8 s. Resolutions have a queue limit of their
+own but no priority on the network or the event loop, so enough overload can still delay them.
+
+### 3. Deliveries were late on an overloaded replica set (not seen again)
+
+In run 1, five records reached a recorder 22 s after its isolation had ended. The other recorder had
+gaps of up to 18 s on the same partitions. The cause was not isolated: it may be the overload, or the
+recorder's consumer timeout of 3 s with large fetches. The 55 late deliveries of run 2, up to 24 s,
+followed the power loss of every node while disks were full.
+
+### 4. `bench` saw commit calls return after 10.14 s
+
+In run 2, 567 of the background load's calls exceeded 10 s, on event loops that 200 producers
+shared and saturated. The client guide excepts that case. The default `commit.timeout.ms` has since
+been lowered (d478d0d). No call of a recorder took more than 9.62 s.
+
+## Mistakes in the check itself
+
+- **An outage ended too early.** The first runs declared its end at the command that restarts the
+  controllers. They then need 4 to 8 s to listen: on the separate machines, 3.3 s to pre-touch a
+  4 GiB heap and 1.2 s to open the storage. Replaying 200 MB of WAL takes another 3 to 4 s. The promise
+  counts from a reachable majority, so later runs measure from outside when a majority accepts TCP
+  connections, which still includes the replay. An operator should expect the first answer 10 to 14 s
+  after restarting all controllers at that load. The default heap is now 2 GiB.
+- **A lagging copy looked like a loss.** In run 2 the consumer group could not commit to the full
+  disks, and its missing copies were reported as lost. `reread` now finishes the copy first, and fails
+  if it cannot.
+
+## Review of changed tests
+
+A changed fault test must be checked by someone other than its author. The first three rows were
+also reverted together and run on 2,000 fresh seeds (700000 to 700599, 710000 to 711399). One failed.
+
+| Change | As strict as before? |
+|---|---|
+| Simulator: queue limit 128 instead of 32 | No, the load is easier, but the change is justified. With 32, seed 711171 fails: a client retries `OVERLOADED` every 200 ms, so the audit's burst drains at 160 per second. The real limit is 200,000 and cannot be set, and bursts still overflow 128. |
+| Simulator: a quorum loss counts from 5 s after a network fault | No. Refusals need the delay, but it also suspended the safety check `COMMIT_WITHOUT_QUORUM`. It now delays only the refusal check. |
+| Simulator: backups are discarded when another node is damaged | No. The guarantee excludes only a rollback without any witness, and this dropped a backup when one broker was wiped. It is now discarded only when every other controller has been damaged. |
+| Simulator: a reader skips to the highest log start offset | Yes for permanent topics, where a skip is reported as a loss. On the temporary topic it hides a known defect, corrupt entries that have expired elsewhere. |
+| Simulator: a controller that ran between two samples is not certainly down | Yes; the earlier premise was false. |
+| 8 s sessions in `workloads/rebalances` | No: the workload changed after a failure. The 25 s limit and all safety checks are the same, and the server's bug was fixed first. The 47 s stall with Kafka's default session is real and documented, and is not about the last stable offset. |
+| An inquiry in `ProducerFencingTest` | Yes. The assertion is the same, and `KafkaProtocolIT` tests the commit without an inquiry. |
+| Raft: the wipe guard compares generations | Yes. It only avoids destroying a majority, and convergence is checked more strictly. |
+| Raft: waiting for a leader before the last commit | Yes. The wait is bounded, and convergence is checked before and after it. |
+| Raft: the truncation race asserts unconditionally | Stricter in that, but it had dropped the assertion on the whole log at lag 0. That is restored. |
+| `NativeFuzzIT` waits for every write's response | Stricter: a write without a response now fails it. |
+| `CrashRecoveryIT` expects `DISK_FULL`; `RandomGroupRequestTest` excuses one error fewer; `TransactionalOffsetTest` expects unstable offsets for every consumer | Stricter. |
+| `TransactionTest` injects `OVERLOADED` instead of `DISK_FULL`; `OutcomeStorageTest` ignores the log indexes of commits; `KafkaProtocolIT` retries `CONCURRENT_TRANSACTIONS` once | Yes. Each follows a deliberate change of behavior that has tests of its own. |
