@@ -53,7 +53,8 @@ mount, so it is not in the suite; `FullDiskBufferTest` covers the buffer only.
 
 ## Bugs found by reading the coordinator
 
-Each had a failing test first.
+Each but the last had a failing test first. The second test stopped at the fenced commit, so the
+blocked imports were found by reading only.
 
 | Bug | Cause | Fix |
 |---|---|---|
@@ -62,10 +63,26 @@ Each had a failing test first.
 | After `verdict recover`, a transaction of a lost epoch held back readers for good. | A partition is told decisions only, and an unknown epoch has none. | Its request to abort is answered with an abort. |
 | `NOT_FOUND` claimed a retention that had been raised after the key expired. | It reported the leader's setting. | It reports at most the age of the key horizon. |
 | A controller without its RocksDB manifest halted at every start. | RocksDB reports that as an I/O error, not as corruption. | A missing file counts as corruption, so the node rejoins. |
+| A node whose logs were deleted, but not its `identity` file, served with empty logs as the same voter until a witness answered. | Empty storage looked like a new one. | A recorded run without a checkpoint makes the directory suspect. |
 | A retransmitted write often had no offset in the commit result. | A partition remembers one offset per producer. | It also uses the offset of the open transaction, if that has one batch. |
 
 The request to log `RecoverShard` is in the survivors' memory. If all of them crash in the one fsync
 between the new membership and that record, it is lost.
+
+## Catching up by snapshot under load
+
+3 controllers and 3 brokers took 2,000 checkouts a second with 4 KiB orders, on 60 partitions with 20 s
+of retention. One controller and one broker were away for longer, and then installed 65 snapshots and
+about 200 MB of entries. Nodes and load shared 12 cores with other jobs. Each row is one run.
+
+| Absence | Load average | p99 per second before the return | After it | Failed checkouts |
+|---|---|---|---|---|
+| killed for 45 s | 16 to 27 | 19 to 54 ms | 55 to 203 ms for 12 s, then 19 to 34 ms | 0 |
+| paused for 40 s | 44 | 117 to 179 ms | 528 and 877 ms, 223 to 334 ms for 6 s, then as before | 0 |
+
+So catching up is noticeable when there is no spare CPU. The first run includes the compilation of two
+cold JVMs, and neither separates the copy from the other jobs. It has not been measured on separate
+machines, where the returning node's own work cannot delay the others.
 
 ## Decisions
 

@@ -21,6 +21,7 @@ final class ActiveFaults {
   private final List<Fault> faults = new ArrayList<>();
   private long disruptionStartNanos = NONE;
   private long quorumLossStartNanos = NONE;
+  private long quorumLossVisibleNanos;
 
   /** A client cannot notice a quorum loss before it has received the messages that preceded it. */
   private long lastNetworkFaultNanos;
@@ -93,7 +94,8 @@ final class ActiveFaults {
     if (cluster.controllers.stream().filter(this::wasDownSinceUpdate).count() <= toleratedCount) {
       endQuorumLoss();
     } else if (quorumLossStartNanos == NONE) {
-      quorumLossStartNanos =
+      quorumLossStartNanos = nowNanos;
+      quorumLossVisibleNanos =
           Math.max(nowNanos, lastNetworkFaultNanos + MAX_MESSAGE_DELAY.toNanos());
     }
   }
@@ -119,7 +121,7 @@ final class ActiveFaults {
   private void endQuorumLoss() {
     long endNanos = context.getNowNanos() - UPDATE_INTERVAL.toNanos();
     if (quorumLossStartNanos != NONE && endNanos > quorumLossStartNanos) {
-      context.recordEvent(new QuorumLoss(quorumLossStartNanos, endNanos));
+      context.recordEvent(new QuorumLoss(quorumLossStartNanos, endNanos, quorumLossVisibleNanos));
     }
     quorumLossStartNanos = NONE;
   }

@@ -4,10 +4,10 @@ import io.verdict.server.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +22,9 @@ final class DiskDamage {
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final Map<Integer, SimulatedNode.Backup> backupsByNodeId = new TreeMap<>();
+
+  /** For each backup, the other controllers that have not been damaged since it was taken. */
+  private final Map<Integer, List<SimulatedNode>> witnessesByNodeId = new TreeMap<>();
 
   /** A corrupt segment stays a risk until it is read, so all later damage goes to its node. */
   private @Nullable SimulatedNode corruptNode;
@@ -48,10 +51,13 @@ final class DiskDamage {
     return target.isController() && cluster.controllers.size() == 1 ? null : target;
   }
 
-  /** The node may have been the last witness of the others' backups, so those are discarded. */
+  /** Discards each backup whose last witness among the controllers is {@code node}. */
   private void markDamaged(SimulatedNode node) {
     cluster.damagedNode = node;
-    backupsByNodeId.keySet().retainAll(Set.of(node.getNodeId()));
+    witnessesByNodeId.values().forEach(witnesses -> witnesses.remove(node));
+    backupsByNodeId
+        .keySet()
+        .removeIf(nodeId -> Objects.requireNonNull(witnessesByNodeId.get(nodeId)).isEmpty());
   }
 
   void eraseDisk(SimulatedNode node) {
@@ -65,6 +71,9 @@ final class DiskDamage {
     if (backup == null) {
       backup = node.createBackup();
       backupsByNodeId.put(node.getNodeId(), backup);
+      List<SimulatedNode> witnesses = new ArrayList<>(cluster.controllers);
+      witnesses.remove(node);
+      witnessesByNodeId.put(node.getNodeId(), witnesses);
       context.simulator.runFor(context.drawDuration(1, 3_000));
     }
     SimulatedNode.Backup restoredBackup = backup;

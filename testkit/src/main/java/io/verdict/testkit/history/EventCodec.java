@@ -125,7 +125,11 @@ final class EventCodec implements RowCodec<Event> {
     } else if (event instanceof Disruption disruption) {
       encoder.putLong(DISRUPTION).putTime(disruption.timeNanos()).putTime(disruption.endNanos());
     } else if (event instanceof QuorumLoss loss) {
-      encoder.putLong(QUORUM_LOSS).putTime(loss.timeNanos()).putTime(loss.endNanos());
+      encoder
+          .putLong(QUORUM_LOSS)
+          .putTime(loss.timeNanos())
+          .putTime(loss.endNanos())
+          .putTime(loss.visibleNanos());
     } else {
       throw new IllegalArgumentException("Event has no encoding: " + event);
     }
@@ -182,7 +186,7 @@ final class EventCodec implements RowCodec<Event> {
       case PRODUCER_OUTAGE ->
           new ProducerOutage(decoder.getTime(), decoder.getTime(), decoder.getInt());
       case DISRUPTION -> new Disruption(decoder.getTime(), decoder.getTime());
-      case QUORUM_LOSS -> new QuorumLoss(decoder.getTime(), decoder.getTime());
+      case QUORUM_LOSS -> new QuorumLoss(decoder.getTime(), decoder.getTime(), decoder.getTime());
       default -> throw new IllegalArgumentException("Unknown event type " + type);
     };
   }
