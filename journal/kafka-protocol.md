@@ -50,6 +50,8 @@ The same race after some records were acknowledged was first answered with a not
 
 The price is a round trip without a disk write, and the client's sleep of `retry.backoff.ms`. Every path that requeues a request sets that sleep, so no response avoids it. With the default of 100 ms a producer commits fewer than 10 times a second; the manual says to set 1 ms. `COORDINATOR_NOT_AVAILABLE` is delayed by 100 ms so that such producers do not flood a cluster without a quorum. `kafka.end.txn.retry=false` is the old behaviour, for producers that flush.
 
+With the retry, one run of `workloads/rebalances` with stock producers (3 controllers, 4 brokers, 12 shared cores) passed its history check with 25,819 transactions. Its 100 serial producers reached only 158 of 199 arrivals per second under that profile's network delays, and 790 checkouts failed; the earlier runs in `consumer-groups.md` kept up. The retry adds one delayed round trip to each transaction, but its share was not separated from the machine's load.
+
 ## Bug: one request stalled a broker
 
 Element counts were checked after decoding. Kafka's parsers put some arrays into hash tables with linear probing, and growing such a table takes cubic time if the keys are equal: a Produce request with 1,000 equal topics decodes in 0.7 s, one with 2,100 in 6.7 s, and one with 10,000 (30 KB) had not finished after 100 s. The first guess was quadratic time, for which a limit of 10,000 would have done. Responses use the same tables, so repeating an unknown topic in Metadata had the same effect. `RequestReader` now counts elements while the parsers run, which also replaced about twenty checks in the handlers. A request at the limit can still stall one event loop for a second or two.

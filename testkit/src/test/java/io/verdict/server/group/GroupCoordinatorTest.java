@@ -165,18 +165,15 @@ class GroupCoordinatorTest {
 
   @Test
   void keepsOffsetsWhenTheNextCoordinatorsClockIsAhead() {
-    fixture.findCoordinator();
-    configureOffsetsTopic(Map.of("retention.ms", "60000"));
     fixture.commitOffset(1);
-    fixture.simulator.runFor(Duration.ofSeconds(1));
+    int first = fixture.findCoordinator();
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       fixture.getProcess(nodeId).stepWallClock(Duration.ofDays(30));
     }
-    fixture.failOverCoordinator();
-    // The first scan for expired offsets is one retention period after the load.
-    fixture.simulator.runFor(Duration.ofSeconds(1));
-    configureOffsetsTopic(Map.of("retention.ms", "600000"));
-    fixture.simulator.runFor(Duration.ofSeconds(90));
+    fixture.getProcess(first).losePower();
+    fixture.waitForOtherCoordinator(first);
+    // Expired offsets are deleted every 10 minutes.
+    fixture.simulator.runFor(Duration.ofMinutes(11));
 
     assertThat(fixture.waitForStableOffset()).isEqualTo(1);
   }
