@@ -35,6 +35,9 @@ These sizes are estimates. A rebuilt replica copies no such table, because it re
 | Controllers that were full of keys never freed any. | A full leader logged no time, so no key expired. | It logs the time, about 30 bytes every 2 s. |
 | A background flush without space halted the controller. | RocksDB then refuses all writes. | See below. |
 
+Refusing to open a producer at once on a full disk was a mistake, which seed 450 found: the disk may
+have had space for a moment already. Opening retries until `max.block.ms`, and then names the cause.
+
 "A full broker keeps its leaderships" was on the list of defects, and was not true any more:
 `FullDiskTest` shows them move within 2 s.
 

@@ -80,9 +80,7 @@ final class EpochKeeper {
     if (request == null) {
       return;
     }
-    // A running producer waits for disk space; a new one is refused.
-    boolean isRefused = response.error() == ErrorCode.DISK_FULL && producerId == NONE;
-    if (RequestTable.isRetriable(response.error()) && !isRefused) {
+    if (RequestTable.isRetriable(response.error())) {
       openRequests.resendAfterBackoff(request);
       return;
     }

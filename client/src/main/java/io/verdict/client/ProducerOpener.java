@@ -3,12 +3,14 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Discovers the cluster and starts a {@link ProducerSession}. Confined to the event loop. */
@@ -77,6 +79,16 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
         " within max.block.ms=%d%s"
             .formatted(
                 config.getLong("max.block.ms"), error == null ? "" : "; last error: " + error);
+    ClusterDescription description = cluster.getDescription();
+    if (description != null
+        && IntStream.range(0, description.shardCount())
+            .map(GroupIds::getShardGroupId)
+            .anyMatch(groupId -> cluster.hasQuorum(groupId) && cluster.isDiskFull(groupId))) {
+      opened.completeExceptionally(
+          new VerdictException(
+              ErrorCode.DISK_FULL, "No majority of the controllers had free disk space" + suffix));
+      return;
+    }
     opened.completeExceptionally(
         session == null
             ? new VerdictException(

@@ -165,6 +165,10 @@ class RaftRaceTest {
     assertThat(cluster.getNode(B).disk.durableLogs.get(PARTITION).entries)
         .extracting(LogEntry::term)
         .startsWith(1L, 2L);
+    cluster.waitUntil(() -> secondLeader.getReplicaLag(B) == 0);
+    assertThat(cluster.getNode(B).disk.durableLogs.get(PARTITION).entries)
+        .extracting(LogEntry::term)
+        .containsExactly(1L, 2L, 2L);
   }
 
   @Test

@@ -78,15 +78,14 @@ class FullDiskTest {
 
     assertThat(runCheckout(Api.TRANSACTION, Duration.ofMillis(1))).isEqualTo(Result.REFUSED);
     assertThat(runCheckout(Api.COMMIT_RECORDS, Duration.ofMillis(1))).isEqualTo(Result.REFUSED);
+    var config = scenario.cluster.createClientConfig();
+    config.put("max.block.ms", 500);
     var opening =
         VerdictProducer.openAsync(
-            scenario.cluster.createClientConfig(),
-            new ByteArraySerializer(),
-            new ByteArraySerializer(),
-            producer.getLoop());
+            config, new ByteArraySerializer(), new ByteArraySerializer(), producer.getLoop());
     var outcome = scenario.resolveHandle(earlier);
     scenario.waitUntil(Duration.ofSeconds(1), () -> outcome.isDone() && opening.isDone());
-    assertThatThrownBy(opening::join).hasMessageContaining("DISK_FULL");
+    assertThatThrownBy(opening::join).hasMessageContaining("free disk space");
     assertThat(outcome.join()).isInstanceOf(Committed.class);
     assertRecovery();
   }
