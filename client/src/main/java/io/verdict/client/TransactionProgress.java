@@ -1,4 +1,5 @@
 package io.verdict.client;
+import io.verdict.protocol.transaction.Decision;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,9 @@ final class TransactionProgress {
 
   /** Whether the last records have been written, so the commit follows their acknowledgements. */
   boolean commitRequested;
+
+ boolean commitSent;
+ @Nullable Decision earlyDecision;
 
   /** Whether the shard has been asked for an abort; nothing else is sent afterwards. */
   boolean abortSent;
