@@ -333,15 +333,16 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   /** Once no write is pending, completes the flushes and sends the commit request if it is due. */
   private void advanceTransaction(Transaction transaction) {
     TransactionProgress progress = transaction.progress;
-    if (progress.commitRequested && !progress.commitSent && transaction.markCommitSent()) {
-      progress.commitSent = true;
-      commitRouter.sendCommit(transaction);
+    if (progress.pendingWriteCount > 0) {
+      return;
     }
-    if (progress.pendingWriteCount > 0) { return; } progress.writes.clear();
+    progress.writes.clear();
     transaction.releaseMemory(progress.pendingBytes);
     progress.pendingBytes = 0;
     checkDeadlines(transaction, loop.getMonotonicNanos());
-    if (progress.earlyDecision != null) { applyDecision(transaction, progress.earlyDecision); }
+    if (progress.commitRequested && transaction.markCommitSent()) {
+      commitRouter.sendCommit(transaction);
+    }
     completeFlushes(transaction);
   }
 
@@ -418,10 +419,6 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   }
 
   private void applyDecision(Transaction transaction, Decision decision) {
-    if (decision.isCommitted() && transaction.progress.pendingWriteCount > 0) {
-      transaction.progress.earlyDecision = decision; // The offsets are still unknown.
-      return;
-    }
     FinalOutcome outcome =
         decision.isCommitted()
             ? new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions())

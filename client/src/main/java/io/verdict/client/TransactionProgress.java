@@ -1,5 +1,4 @@
 package io.verdict.client;
-import io.verdict.protocol.transaction.Decision;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,9 +32,6 @@ final class TransactionProgress {
 
   /** Whether the last records have been written, so the commit follows their acknowledgements. */
   boolean commitRequested;
-
- boolean commitSent;
- @Nullable Decision earlyDecision;
 
   /** Whether the shard has been asked for an abort; nothing else is sent afterwards. */
   boolean abortSent;

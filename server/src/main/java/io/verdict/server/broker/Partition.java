@@ -249,7 +249,7 @@ public final class Partition {
     } else if (context.monitor().isKnownAborted(opened.id)) {
       recordOutcome(opened.id, /* committed= */ false);
     } else {
-      context.monitor().watchTransaction(writer, opened, /* expectsPush= */ false);
+      context.monitor().watchTransaction(writer, opened, /* expectsPush= */ opened.isNative);
     }
   }
 

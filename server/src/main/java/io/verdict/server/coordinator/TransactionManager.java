@@ -162,7 +162,7 @@ final class TransactionManager {
     PendingDecision pending = pendingDecisions.get(id);
     if (pending != null) {
       pending.addRequest(request);
-    } else if (request.commit() && !hasAllVotes(request)) {
+    } else if (request.isDelegatedCommit() && !inquirers.containsKey(id)) {
       deferCommit(request);
     } else if (request.commit() || request.abortReason() != null) {
       startDecision(request);
@@ -348,14 +348,10 @@ final class TransactionManager {
     Set<Requester> partitions = inquirers.isEmpty() ? null : inquirers.remove(id);
     if (partitions != null) {
       inquirerCount -= partitions.size();
-      sendDecision(partitions, id, decision); } else { pushOutcome(id, decision, pending.participantGroupIds); }
+      sendDecision(partitions, id, decision);
+    }
+    pushOutcome(id, decision, pending.participantGroupIds);
     closeEpochIfFragmented(id);
-  }
-
-  /** A partition's inquiry is its vote. */
-  private boolean hasAllVotes(TransactionRequest request) {
-    int voteCount = inquirers.getOrDefault(request.id(), Set.of()).size();
-    return voteCount >= (request.isDelegatedCommit() ? 1 : request.participantGroupIds().length);
   }
 
   private void closeEpochIfFragmented(TransactionId id) {
