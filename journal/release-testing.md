@@ -30,3 +30,9 @@ check passed, and `audit` compared 689,022 markers without a disagreement.
 - On 2 cores the demo's second kill came after the load had ended, because it waited for the first node's start.
 - Not changed: two controllers that get SIGTERM together hand their leaderships back and forth every 50 ms
   until the 3 s limit, about 60 terms. Nothing is lost, and a rolling restart never does it.
+
+## Tests on few cores
+
+Every multi-process test class except `ExternalClientsIT`, `SimulateIT`, `DemoIT` and `ReleasedDataIT`, and
+without the recovery test of `OperationsIT`, ran once on JDK 25 on 2 cores that other builds also used. None
+failed. The slowest were `CrashRecoveryIT` (270 s) and `DiskRecoveryIT` (248 s).

@@ -20,8 +20,8 @@ class WorkloadTest {
 
   @Test
   void parsesEveryShippedWorkload() throws IOException {
-    try (var files = Files.list(WORKLOAD_DIRECTORY)) {
-      for (Path file : files.toList()) {
+    try (var files = Files.walk(WORKLOAD_DIRECTORY)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
         assertThat(Workload.readFile(file, Map.of()).topics()).as(file.toString()).isNotEmpty();
       }
     }
