@@ -2,30 +2,43 @@
 
 ## Problem
 
-With 65 nodes on one machine, loops that wake for every message spend their CPU on wake-ups and small writes. A model of the design without any logic had a p99 of 184 ms at 40,000 txn/s, and 36 ms when each loop ran at most once per 2 ms. A fixed interval, however, would add about 1 ms per hop to a lone producer.
+With 65 nodes on one machine, loops that wake for every message spend their CPU on wake-ups, small writes and cold caches. A model of the design without any logic had a p99 of 184 ms at 40,000 txn/s, and 36 ms when each loop ran at most once per 2 ms. A fixed interval, however, adds to every hop of a lone producer.
 
 ## Decision
 
-`LoopPacer` measures events per second over 50 ms. Below 4,000 the loop wakes for every event; from there the interval rises linearly to 2 ms at 10,000. It rises by at most a sixteenth per window and falls at once. Received messages count as events: counting only I/O events would let pacing lower its own input. The loop waits with `parkNanos`, outside `epoll_wait`, so `execute` from another thread makes no system call then.
+`LoopPacer` adds two terms, and updates them every 50 ms.
 
-The thresholds come from arithmetic, not from tuning on a cluster: a broker in the 60-broker setup sees about 13,000 events/s, and one serial producer causes about 1,500.
+- **Load:** 0 below 4,000 events/s, rising to 0.5 ms at 10,000. Received messages count as events: counting only I/O events would let pacing lower its own input.
+- **Contention:** 15 times the amount by which the loop's own sleeps overshoot, beyond 0.15 ms. Longer intervals free processors, which shortens the overshoot, so this settles by itself: at about 1 ms in the compact setup and 10 to 15 ms in the stand-in.
 
-## Measurement
+A client's interval is at most 4 ms, since its messages go to different sockets anyway. The loop waits with `parkNanos`, outside `epoll_wait`, so `execute` from another thread makes no system call then.
 
-One loop echoes small messages, 15,000/s with Poisson arrivals over loopback, to an unpaced client. JDK 25, 2 s per run, on a machine busy with other work. The 8-connection rows alternated, three runs or more each; the others are single runs.
+## Measurements
+
+The "half" setup of [the optimization loop](optimization.md), with free processors:
+
+| Pacing | Checkout p50 / p99 | Server CPU | Runs |
+|---|---|---|---|
+| none | 19 / 42 ms | 538 µs | 1 |
+| adaptive | 20–21 / 35–40 ms | 495–499 µs | 2 |
+| fixed 2 ms | 31 / 93 ms | 460 µs | 1 |
+
+The stand-in at 40,000/s, single runs; other changes came between the rows:
+
+| Pacing | Result |
+|---|---|
+| by event rate alone, up to 2 ms (the first design) | 23,000/s with C1 only; p50 255 ms and p99 2.6 s without keys at `baseline` |
+| contention × 10, up to 10 ms on nodes and clients | commit p99 360–520 ms; under `failures` it fell behind, with a p99 of 11 s |
+| contention × 15, up to 30 ms on nodes and 4 ms on clients, and 18 load threads instead of 12 | checkout p50 130 ms, p99 190–240 ms; under `failures` p99 3.0 s |
+
+One loop that echoes 15,000 small messages a second, with the first design:
 
 | Connections | Pacing | Server CPU per message | Round trip p50 | p99 |
 |---|---|---|---|---|
 | 8 | off | 18.8–22.4 µs | 0.12 ms | 1.0–1.5 ms |
-| 8 | on | 8.1–9.7 µs | 1.3 ms | 2.6–3.2 ms |
+| 8 | 2 ms | 8.1–9.7 µs | 1.3 ms | 2.6–3.2 ms |
 | 600 | off | 27.5 µs | 0.17 ms | 2.2 ms |
-| 600 | on | 19.6 µs | 1.6 ms | 2.7 ms |
-| 7,500 | on | 25.1 µs | 1.7 ms | 2.7 ms |
-| 8, at 1,000/s | on, inactive | 101 µs | 0.30 ms | 2.2 ms |
+| 600 | 2 ms | 19.6 µs | 1.6 ms | 2.7 ms |
+| 7,500 | 2 ms | 25.1 µs | 1.7 ms | 2.7 ms |
 
 Pacing gains most between nodes, where messages share a connection. With many client connections each message still costs its own read and write.
-
-## Not tried
-
-- io_uring, which would batch those reads and writes into one system call.
-- Pacing only when the machine's CPUs are busy. On a dedicated machine with idle cores, pacing costs 1.2 ms per hop and saves only CPU time.

@@ -44,9 +44,13 @@ between its 76 µs and our 200 µs at peak, and it makes the profile flat: no Ja
 | default | 2.3 | 8.3 | 1.61 |
 | `InlineSmallCode=1000` | 2.3 | 7.1 | 1.62 |
 | `MaxInlineLevel=5`, `InlineSmallCode=800`, `FreqInlineSize=100` | 2.1 | 4.8 | 1.71 |
-| `FreqInlineSize=50`, `InlineSmallCode=500`, few loop optimizations (**chosen** where nodes share processors) | 2.2 | 3.5 | 1.78 |
+| `FreqInlineSize=50`, `InlineSmallCode=500`, few loop optimizations | 2.2 | 3.5 | 1.78 |
 | C1 only | 1.5 | | 2.50 |
 | C2 only | | 7.3 | 2.20 |
+
+The fourth row looked best, but in the stand-in under `failures` it cost more than it saved: brokers' loops and
+WAL writers took 12.7 cores, against 10.3 with `FreqInlineSize=150`, `InlineSmallCode=1000` and the same loop
+options (the pacing differed too; under `storm` with equal pacing it was 12.3). Those are **chosen** where nodes share processors.
 
 ## Wrong guesses
 
