@@ -12,8 +12,8 @@ import java.time.Duration;
  * @param maxOpenProducers the open producer epochs of the whole cluster
  * @param maxPendingRequests the bound of each request queue of a leader
  * @param logRetentionBytes the applied entries kept for lagging replicas and for inspection
- * @param relayCommitRate the commits per second from which producers commit through brokers; 0
- *     means always
+ * @param relayCommitRate the node's commits per second from which producers commit through brokers;
+ *     0 means always
  */
 public record CoordinatorConfig(
     Duration keyRetention,
@@ -31,7 +31,7 @@ public record CoordinatorConfig(
           100_000,
           200_000,
           256L << 20,
-          12_000);
+          20_000);
 
   /** Keys are stored 2% longer, in case a leader's monotonic clock runs fast. */
   private static final int DRIFT_MARGIN_DIVISOR = 50;

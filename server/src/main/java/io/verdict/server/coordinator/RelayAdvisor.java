@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.RelayAdvice;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Clock;
@@ -24,6 +25,7 @@ final class RelayAdvisor {
 
   private final ClusterView cluster;
   private final Clock clock;
+  private final int nodeId;
   private final int thresholdRate;
   private final RelayAdvice advice;
   private final LongHashSet producerIds = new LongHashSet();
@@ -34,6 +36,7 @@ final class RelayAdvisor {
   RelayAdvisor(LoopContext context, int shard, CoordinatorConfig config) {
     cluster = context.cluster();
     clock = context.loop();
+    nodeId = context.identity().nodeId();
     thresholdRate = config.relayCommitRate();
     advice = new RelayAdvice(shard, ADVICE_MILLIS);
     windowStartNanos = clock.getMonotonicNanos();
@@ -52,12 +55,23 @@ final class RelayAdvisor {
     long elapsedNanos = clock.getMonotonicNanos() - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
       double rate =
-          commitCount * 1e9 / elapsedNanos + COMMIT_RATE_PER_PRODUCER * producerIds.size();
+          countLedShards() * commitCount * 1e9 / elapsedNanos
+              + COMMIT_RATE_PER_PRODUCER * producerIds.size();
       isBusy = thresholdRate == 0 || (rate >= thresholdRate && hasEnoughBrokers());
       windowStartNanos += elapsedNanos;
       commitCount = 0;
       producerIds.clear();
     }
+  }
+
+  /** The packet limit is the node's, and keys give each shard about the same rate. */
+  private int countLedShards() {
+    ClusterDescription description = cluster.getDescription();
+    int ledCount = 0;
+    for (int shard = 0; description != null && shard < description.shardCount(); shard++) {
+      ledCount += cluster.getLeaderId(GroupIds.getShardGroupId(shard)) == nodeId ? 1 : 0;
+    }
+    return Math.max(1, ledCount);
   }
 
   private boolean hasEnoughBrokers() {
