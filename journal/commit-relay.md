@@ -21,11 +21,29 @@ acknowledgements. Adding brokers adds no capacity there. On separate virtual mac
 
 - `PacedSender` holds a shard's pushes and relayed answers for 50 µs per connection of its previous flush,
   so a quiet cluster has no delay and 200 brokers get a packet every 10 ms.
-- A shard above `state.shard.relay.rate` answers a direct commit with `RelayAdvice`. For 5 s that producer
+- A controller above `state.shard.relay.rate` answers a direct commit with `RelayAdvice`. For 5 s that producer
   sends a commit's first request to the leader of one of its partitions, on the connection that it has just used.
 - The broker (`CommitRelay`) passes it on with the client's principal, and the shard authorizes it as usual.
   Pushes to that broker return on the same connection, so they need no acknowledgements of their own.
-- The relay keeps no state per request and decides nothing. Every resend goes to the shard itself: after 1 s,
+- The relay keeps no state per request and decides nothing. Every resend goes to the shard itself: after 2 s,
   after an error, or when the partition's leader changes.
 
 Half of the simulator's seeds relay every commit.
+
+## Measurements
+
+60 brokers and 600 producers on separate virtual machines, bc52e2c, single runs unless listed.
+
+| Load | Path | Commits/s | TCP segments/s received per controller |
+|---|---|---|---|
+| 40,000/s | direct | 39,600 | 64,000 |
+| Closed loop, 9,600 in flight | direct | 87,376 and 84,630 | 68,000 |
+| The same | relayed | 65,311, 71,074 and 73,430 | 44,000 |
+| 200,000/s offered | relayed | 175,109 | 35,000 |
+| 40,000/s, three shards on one controller | direct | fell to 20,000, with a checkout of 8.9 s | 124,000 on that one |
+| The same fault schedule, with two other changes | relayed above the threshold | 39,600, longest checkout 1.7 s | 86,000 at most |
+
+The relay keeps the controllers' packet rate flat, but **lost 19% in the closed loop**, where its extra 20 ms count and the
+direct path was not yet at its limit. So the threshold rose from 12,000 per shard to 20,000 per controller, counting 2 per
+active producer for its announcements. The direct path was not run at 200,000/s, and the gain of pacing the pushes was not
+measured by itself.

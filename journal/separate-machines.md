@@ -109,3 +109,61 @@ the servers had a p50 of 2.8 ms and a p99 of 14 to 17 ms meanwhile.
 | ZGC on the nodes | 42 ms | 89 ms | 135 ms | 947 µs |
 
 These differences are within those between runs, so the defaults stay.
+
+## 60 brokers: T6 and the fault profiles
+
+bc52e2c, 5 controllers of 8 cores, 60 brokers of 2 cores, and load machines of 4 cores (18 for T6, T15 and Kafka,
+13 on a second set of machines for the faults). Every run passed its check. Each load machine ran:
+
+```sh
+bin/verdict bench --workload workloads/NAME --bootstrap-server BROKERS --processes 1 --threads 2 \
+  --agent-count N --agent-index I --leader-address LEADER:9900 \
+  --set consumers=N --set rate=0s:2000,20s:40000 --set warmup=32s --set duration=SECONDS
+```
+
+A cluster's first run had a ramp of 45 s and a warm-up of 75 s.
+
+| Target | Runs | Result | Met |
+|---|---|---|---|
+| T6 latency | 3 of 50 s | 40,000/s; p50 105, 89, 81 ms; p99 253, 195, 183 ms; p99.9 325, 286, 273 ms; 609 to 645 µs of server CPU | **no** |
+| T6 peak | 3 of 20 s | closed loop, 16 in flight per producer: 65,311, 71,074 and 73,430/s, p99 1,510, 533 and 559 ms; 26 times Kafka's best or more | yes |
+| T8 storm | 1 of 300 s | no election; p50 432, p99 624, p99.9 712 ms | yes |
+| T9 elections | 1 of 60 s | 120 elections; p99 909 ms; no `UNKNOWN` | yes |
+| T10 failures | 1 of 100 s | p99 2,677, p99.9 3,301 ms; no `UNKNOWN` | **p99 no** |
+| T11 leader failure | 1 of 100 s | shard leader: kill 939, pause 1,548 ms; partition leader: kill 8,934, pause 1,890 ms | **no** |
+| T11 with the relay threshold per controller, 1 ms pacing and no poll interval | 1 of 92 s | shard leader: 747 and 1,711 ms; partition leader: 878 and 1,458 ms | **one of four** |
+| T12 handover | 3 in 1 run | 60,129 pending calls, the rest refused and retried; the last answer 573 ms and the last new leader 711 ms after its end | yes |
+| T13 hanging | 1 | readers released after 0.30 s (killed), 2.04 s (paused), 0.52 s (replaced), 9.98 s (alive, timeout 10 s) | yes |
+| T14 quorum loss | 1 | first refusal after 1.48 s, longest refusal 33 ms; 59,757 pending calls answered 1.35 s after a majority served | **1 ms no** |
+| T15 overload | 1 of 20 s | 200,000/s offered, 175,109/s committed; p50 9.4 s, 13,947 `UNKNOWN`, 218,166 refusals; memory of the nodes flat | **throughput only** |
+
+Apache Kafka 4.4.0 ran `checkout-serial` on the T6 machines with `benchmarks/kafka/server.properties` and a 3 GiB heap,
+once per cell for 20 s. Its rate was still rising, after 80 to 190 s of load, and more producers might raise it further.
+
+| Kafka | 600 producers | 1,800 producers |
+|---|---|---|
+| without fsync | 1,625/s, p99 1.0 s | 2,469/s, p99 3.1 s |
+| with fsync | 675/s, p99 3.4 s | 766/s, p99 17 s |
+
+### The misses
+
+- **T6.** A checkout waits for about six round trips, for the slowest of three brokers, and for earlier transactions in
+  its partitions. One ICMP round trip under this load had a p50 of 3 ms and a p99 of 21 ms, G1 paused each node for 15 to
+  40 ms now and then, and no event loop was more than half busy. The same load per broker gave p50 48 and p99 89 ms on
+  15 brokers. The rest of the difference was not isolated; the controllers are at 55% of their packet limit.
+- **Wrong guess:** that pacing mistook the hypervisor's stolen time for contention. With a limit of 1 ms instead of 30 ms,
+  and no consumer poll interval, p50 was 88 and p99 201 ms, at 722 µs of CPU. The change was dropped.
+- **T10.** Every second with a p99 above 2.4 s lay at a broker's pause. The cause within that was not measured.
+- **T11.** The 8.9 s were not the broker's: two earlier failovers had left three shards on one controller, which reached
+  124,000 segments/s while no single shard reached the relay threshold. The threshold now applies to the controller. The
+  remaining figures include the 100 to 300 ms that a checkout takes here without a fault.
+- **T14.** The longest of 761,148 refusals is wall time on a machine with collections and stolen time; their
+  distribution was not recorded.
+- **T15.** Consumers fell 4 million records behind, and admitted calls waited for seconds instead of being refused. The run
+  also shows that the closed-loop peak was limited by its 9,600 calls in flight, not by the cluster.
+
+### The largest cluster
+
+Five controllers served 60 brokers and 600 producers at 175,000 commits/s through the relay, at 3.8 of 8 cores and with
+the busiest event loop at 72%; the brokers' machines were saturated first. With 200 brokers and 6,000 producers they
+stopped at 53,000/s without the relay. That size with the relay, and so T7, remains unmeasured.
