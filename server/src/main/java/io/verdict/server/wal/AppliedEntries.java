@@ -64,10 +64,6 @@ final class AppliedEntries {
     return firstIndex;
   }
 
-  long getLastIndex() {
-    return lastIndex;
-  }
-
   long getPayloadBytes() {
     return endPosition - startPosition;
   }
