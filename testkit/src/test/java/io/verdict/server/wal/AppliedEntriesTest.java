@@ -19,7 +19,7 @@ class AppliedEntriesTest {
 
   private static final List<LogEntry.Type> TYPES = List.of(LogEntry.Type.values());
 
- private final PagePool pool = new PagePool(1 << 20);
+  private final PagePool pool = new PagePool(1 << 20);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
