@@ -132,7 +132,9 @@ class Chart:
     def draw_marker(self, x, label, color, row_index):
         self.elements.append(
             f'<path d="M{self.map_x(x)} {self.TOP}V{self.BOTTOM}" stroke="{color}" stroke-dasharray="4"/>')
-        self.draw_text(self.map_x(x) + 4, self.BOTTOM - 8 - 15 * row_index, label, f'fill="{color}"')
+        is_near_edge = self.map_x(x) > self.RIGHT - 60
+        self.draw_text(self.map_x(x) + (-4 if is_near_edge else 4), self.BOTTOM - 8 - 15 * row_index, label,
+                       f'fill="{color}" text-anchor="{"end" if is_near_edge else "start"}"')
 
     def format_svg(self, systems):
         x = self.LEFT

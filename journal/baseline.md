@@ -19,3 +19,18 @@ Both setups sustain the rate, but their p99 is 12 and 17 times the target. On th
 ran, the same commit did not sustain 40,000/s.
 
 The stand-in uses 18 cores at 15,000/s as at 40,000/s, so its cost follows wake-ups and not transactions.
+
+## The first fault runs at full rate
+
+At `64c0c09`, all five fault runs on the stand-in at 40,000/s **failed** their checks. `LATE_ANSWER` was in each, and
+`LATE_RESOLUTION` in three; only the first two kinds of violation of a run were printed.
+
+| Workload | Result |
+|---|---|
+| `storm`, `elections`, `leader-failure` | Collapsed after the first faults. `storm` and `elections` committed 20,000 and 25,000/s, with about 700,000 `UNKNOWN` each. Handshakes with one controller timed out |
+| `failures` | p99 2,873 ms and no `UNKNOWN` after the warm-up; 2 calls of the cold start returned after 10.05 and 10.12 s |
+| `quorum-loss` | 31 late answers; the examples were calls of the cold start |
+
+Our first guess was a saturated controller loop. The handshake timeouts match the listener that accepted one connection
+per iteration ([separate-machines.md](separate-machines.md)). At `09b0bad`, which fixes that and warms up more slowly,
+`storm` and `leader-failure` passed. `d478d0d` gives commit calls a second of margin.

@@ -18,3 +18,14 @@ replica fetchers to gain much, because each fetch session is then smaller. The d
 Kafka also gets a pre-touched 4 GiB heap on huge pages, which is at least a Verdict node's, and the settings in
 `benchmarks/kafka/server.properties`. Those other than the fetchers come from the trials before the design, and were not
 measured one by one.
+
+## With the kept settings
+
+| Run | txn/s | p99 ms | Server CPU per transaction |
+|---|---|---|---|
+| Kafka, closed loop, 150 and 600 producers | 1,744, 1,268 | 241, 1,851 | 12.8, 14.6 ms |
+| Kafka, open loop, 150 producers | 429, 861, 1,286 | 33, 41, 96 | 20.3, 19.8, 16.6 ms |
+| Verdict `73fa0b3`, 600 and 1,800 stock producers | 4,902, 5,921 | 222, 1,087 | 0.68, 0.71 ms |
+
+Stock producers reach half of their rate at `c988b9d`. In between, brokers began to make them repeat each EndTxn
+([kafka-protocol.md](kafka-protocol.md)), and the pacing changed.
