@@ -24,8 +24,8 @@ the code, from the brief, the README, `docs/` and the client's public classes, w
 | Consume, transform, produce processes each input once | client guide | the checks of guarantees 3 and 4, on the copy |
 | An empty disk rejoins by itself; a wrong clock costs only time | 3; operations | all of them, under those faults |
 
-Not checked here: stock producers and non-Java clients, KIP-848 groups, resolution with every broker
-down, the expiry of keys and key handles, old, corrupt and full disks, `recover`, reassignment,
+Not checked here: stock producers and non-Java clients, KIP-848 groups, a new client with every broker
+down, the expiry of keys and key handles, corrupt disks, `recover`, reassignment,
 interrupted and closed clients, security, the HTTP API, input limits and performance figures. The
 project's own tests cover those.
 
@@ -53,6 +53,8 @@ delivered three times: live, in the re-read, and through the copy.
 | 2 | the same cluster afterwards, 235 s | 3b18d11 | 15,000/s offered | 95,607 | 14,577 | 5 | No wrong answer, but 70% of the checkouts failed: finding 1. Also 170 late resolutions, 55 late deliveries and an incomplete copy. |
 | 3 | one machine, 3 controllers and 4 brokers, 170 s | a4fa68f | none | 142,657 | 89,778 | 152 | Passed, with the outage ending when a majority listened. Counted from the restart command, 60 resolutions took up to 12.3 s. |
 | 4 | separate machines, 350 s | 09b0bad | 40,000/s offered | 189,032 on one recorder | 108,776 | 484 | Both recorders passed. The other one's counts were not kept, except for its 1,043,296 records. |
+| 5 | one machine, as run 3 | 27fbd23 | none | 145,853 | 89,746 | 640 | Passed. |
+| 6 | separate machines, brokers with 8 cores, 555 s | 785461d | 40,000/s offered | 1,275,578 | 688,095 | 742 | No wrong answer or loss. 2 late resolutions and 10,664 late deliveries: findings 2 and 5. |
 
 | Run | Faults |
 |---|---|
@@ -60,14 +62,20 @@ delivered three times: live, in the re-read, and through the copy.
 | 2 | A recorder isolated; a partial partition; the controller majority cut off for 28 s; twice the power loss of every node, once with slow disks. |
 | 3 | Kills of single nodes, of two brokers and of all nodes; pauses of single nodes and twice of the controller majority. |
 | 4 | Three controllers isolated; clocks stepped by ±10 days and back; a partition between racks; power loss of every node; a recorder isolated; a broker wiped; a controller wiped while two others were paused; three controllers paused. |
+| 5 | As run 3, with two kills of all nodes. |
+| 6 | Three controllers isolated; one-way partitions in each direction; four partial partitions; a recorder isolated; clocks stepped by ±10 days and back; power loss of every node with slow disks, after which three controllers ran for 20 s without a broker; power loss of two racks; a controller and a broker restored from old copies, which both detected; a controller's and a broker's disk filled; SIGTERM; pauses of three and of two controllers; a broker wiped; a controller's machine replaced; a last power loss of every node before the re-read. |
 
-| Longest, with the quorums reachable | Limit | Run 3 | Run 4 |
-|---|---|---|---|
-| Commit call | 10 s | 9.6 s | 9.6 s |
-| Resolution | 10 s | 4.4 s | 4.8 s |
-| Delivery | 5 + 15 s | 8.4 s | 15.6 s |
-| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s |
-| Refusal | at once | under 1 ms | 15 ms |
+| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 |
+|---|---|---|---|---|---|
+| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s |
+| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** |
+| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** |
+| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s |
+| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms |
+
+900 fresh simulator seeds (730000 to 730899, 18 simulated hours) passed on 27fbd23. Before that, seeds
+450 and 720971 had failed because a producer that opened just after a full disk was refused for
+good; opening now retries (97d58bb).
 
 ## Findings
 
@@ -89,7 +97,7 @@ Reading the other users of the wall clock showed that a new group coordinator wh
 expired consumer offsets. That was fixed too (cd5a770). Run 4 stepped clocks past the retention time
 of 7 days, lost nothing, and ended with its disks at 28%.
 
-### 2. Resolutions were late under sustained overload (not seen again)
+### 2. Resolutions were late under overload (reduced, not removed)
 
 Run 1 offered more than its 9 brokers could carry once a backlog had built up: 500,000 checkouts were
 pending, commit calls timed out, and throughput fell to between 5,000 and 30,000 per second. Most of
@@ -100,18 +108,44 @@ Clients now refuse new transactions while their calls queue, and resend less oft
 repeated the scenario, and its longest resolution took 4.8 s. Resolutions have a queue limit of their
 own but no priority on the network or the event loop, so enough overload can still delay them.
 
-### 3. Deliveries were late on an overloaded replica set (not seen again)
+It did in run 6. When the brokers returned from a 30 s outage, the background load retried its whole
+backlog against controllers that had just restarted. Key resolutions then took 3 to 9 s, and two took
+10.1 and 10.2 s. Only one query of a transaction handle in that period was seen to take over 3 s.
+That points at the key store's worker, where a key resolution waits behind the key reads of up to
+200,000 pending commits. Serving resolutions first there is the next thing to try.
+
+### 3. Deliveries were late on an overloaded replica set (open)
 
 In run 1, five records reached a recorder 22 s after its isolation had ended. The other recorder had
 gaps of up to 18 s on the same partitions. The cause was not isolated: it may be the overload, or the
 recorder's consumer timeout of 3 s with large fetches. The 55 late deliveries of run 2, up to 24 s,
-followed the power loss of every node while disks were full.
+followed the power loss of every node while disks were full. Finding 5 may be the cause of both.
 
 ### 4. `bench` saw commit calls return after 10.14 s
 
 In run 2, 567 of the background load's calls exceeded 10 s, on event loops that 200 producers
 shared and saturated. The client guide excepts that case. The default `commit.timeout.ms` has since
 been lowered (d478d0d). No call of a recorder took more than 9.62 s.
+
+### 5. A consumer stalled on single partitions after the power loss of every node (open)
+
+In run 6, one recorder's consumer received nothing from two of its 36 partitions for 150 and 160 s
+after the brokers had returned. The other's stalled on six, for 30 to 85 s. Nothing was lost or
+reordered. What is known:
+
+- All stalled partitions belonged to one replica set, most of whose partitions one broker led after
+  the restart. The background load's consumers were millions of records behind, so that broker was
+  reading from disk.
+- Each stall began at the consumer's position at the power loss. The same consumer kept receiving the
+  set's other partitions.
+- The last stable offset had advanced: each recorder read a partition on which the other was stalled.
+- The stalls ended during leader moves, a reconnection, or the next power loss.
+
+The cause was not found. The suspects are a `PartitionWatch` that stays blocked or suspended, or that
+never wins the node's response budget from lagging consumers; a disk read that fails repeatedly for
+one offset; and the stock consumer's position validation. The same power loss did not cause it in run
+4, nor kills of all nodes on one machine. To find it, repeat run 6's power loss with the consumer's
+debug log, which the recorder discards, and log failed reads in `PartitionWatcher.completeRead`.
 
 ## Mistakes in the check itself
 
@@ -145,3 +179,4 @@ also reverted together and run on 2,000 fresh seeds (700000 to 700599, 710000 to
 | `NativeFuzzIT` waits for every write's response | Stricter: a write without a response now fails it. |
 | `CrashRecoveryIT` expects `DISK_FULL`; `RandomGroupRequestTest` excuses one error fewer; `TransactionalOffsetTest` expects unstable offsets for every consumer | Stricter. |
 | `TransactionTest` injects `OVERLOADED` instead of `DISK_FULL`; `OutcomeStorageTest` ignores the log indexes of commits; `KafkaProtocolIT` retries `CONCURRENT_TRANSACTIONS` once | Yes. Each follows a deliberate change of behavior that has tests of its own. |
+| `FullDiskTest` expects opening to fail at `max.block.ms`; `GroupCoordinatorTest` waits for the scan of expired offsets | The first follows a fix of the system, within the same 1 s. The second is stricter: it now fails without its fix. |
