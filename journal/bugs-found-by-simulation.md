@@ -75,6 +75,16 @@ as an offset: `WRONG_OFFSET` in 20% of the seeds, and in any benchmark with fail
   messages back postpones refusals by that delay, at most until the connection times out. Under such
   faults the refusal check starts up to 5 s later; without them it is unchanged.
 
+## Open: 24,000 seeds from 2000000, at 22758aa
+
+- **A controller keeps a founding that no majority stored** (seed 2011326). The founder's disk was wiped
+  0.3 s after the first start, and one controller of five never served afterwards. By the code, it had stored the first
+  founding, the founder founded again with the others, and `StartupCheck` never lets a node change
+  its cluster. Erasing its directory, which holds no data, would let it join. A fix must let a controller that
+  has never served adopt the majority's founding, although the handshake rejects another cluster id.
+- **A producer admitted transactions 11 s into a quorum loss** (seed 2012347), from about 34.8 s, after
+  repeated power losses, wipes and cuts of controllers. A held-back announcement is suspected; the cause is not isolated.
+
 ## Failures that were the simulation's own
 
 - A worker slept through a disk stall that had been ended early (0.7% of the seeds).
