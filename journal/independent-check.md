@@ -144,7 +144,8 @@ reordered. What is known:
 The cause was not found. The suspects are a `PartitionWatch` that stays blocked or suspended, or that
 never wins the node's response budget from lagging consumers; a disk read that fails repeatedly for
 one offset; and the stock consumer's position validation. The same power loss did not cause it in run
-4, nor kills of all nodes on one machine. To find it, repeat run 6's power loss with the consumer's
+4, nor did kills of all nodes on one machine, nor three restarts of all brokers there with one broker
+ahead of the others (a run that was cut short before its check). To find it, repeat run 6's power loss with the consumer's
 debug log, which the recorder discards, and log failed reads in `PartitionWatcher.completeRead`.
 
 ## Mistakes in the check itself
