@@ -29,3 +29,7 @@ measured one by one.
 
 Stock producers reach half of their rate at `c988b9d`. In between, brokers began to make them repeat each EndTxn
 ([kafka-protocol.md](kafka-protocol.md)), and the pacing changed.
+
+**Wrong guess:** that the repeated EndTxn explains it. With `kafka.end.txn.retry=false`, `a01fae4` reached 5,649/s from 1,800
+producers. Its nodes used 3.7 cores and the load 21.7, so the stock clients limit this run; why they now reach less is not
+isolated. One commit of that run threw `TransactionAbortableException`, whose cause was not examined.
