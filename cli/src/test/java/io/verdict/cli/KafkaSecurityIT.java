@@ -69,17 +69,7 @@ class KafkaSecurityIT {
 
   @AfterAll
   static void stopCluster() throws IOException {
-    try {
-      for (LocalNode node : secure.cluster().processes().nodes()) {
-        node.checkRunning();
-        assertThat(node.getLogFile())
-            .content()
-            .doesNotContain(
-                SecureCluster.STORE_PASSWORD, SecureCluster.USER_PASSWORD, "wrong-password");
-      }
-    } finally {
-      secure.close();
-    }
+    secure.checkNodesAndClose();
   }
 
   /** A new API fails this test until RequestGuard has a rule for it. */

@@ -77,17 +77,7 @@ class NativeSecurityIT {
 
   @AfterAll
   static void stopCluster() throws IOException {
-    try {
-      for (LocalNode node : secure.cluster().processes().nodes()) {
-        node.checkRunning();
-        assertThat(node.getLogFile())
-            .content()
-            .doesNotContain(
-                SecureCluster.STORE_PASSWORD, SecureCluster.USER_PASSWORD, "wrong-password");
-      }
-    } finally {
-      secure.close();
-    }
+    secure.checkNodesAndClose();
   }
 
   @Test

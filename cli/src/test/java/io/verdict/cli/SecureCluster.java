@@ -142,6 +142,20 @@ record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseab
     }
   }
 
+  /** Asserts that every node still runs and has logged no password, and closes in any case. */
+  void checkNodesAndClose() throws IOException {
+    try {
+      for (LocalNode node : cluster().processes().nodes()) {
+        node.checkRunning();
+        assertThat(node.getLogFile())
+            .content()
+            .doesNotContain(STORE_PASSWORD, USER_PASSWORD, "wrong-password");
+      }
+    } finally {
+      close();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     cluster.close();

@@ -36,7 +36,6 @@ final class ResendTimer {
   static class Schedule {
     private long dueNanos;
     private int failureCount;
-
     private boolean backingOff;
 
     final boolean isBackingOff() {
@@ -46,7 +45,6 @@ final class ResendTimer {
 
   void recordSend(Schedule schedule, long nowNanos) {
     schedule.backingOff = false;
-
     setDueTime(schedule, nowNanos + RESPONSE_TIMEOUT_NANOS);
   }
 
@@ -63,7 +61,6 @@ final class ResendTimer {
   /** Restarts the response timeout, because the receiver is working through the messages. */
   void recordProgress(Schedule schedule) {
     schedule.failureCount = 0;
-
     if (!schedule.backingOff) {
       recordSend(schedule, loop.getMonotonicNanos());
     }
@@ -75,7 +72,6 @@ final class ResendTimer {
       setDueTime(schedule, schedule.dueNanos);
       return false;
     }
-
     schedule.backingOff = false;
     return true;
   }
