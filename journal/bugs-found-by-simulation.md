@@ -84,6 +84,8 @@ as an offset: `WRONG_OFFSET` in 20% of the seeds, and in any benchmark with fail
   has never served adopt the majority's founding, although the handshake rejects another cluster id.
 - **A producer admitted transactions 11 s into a quorum loss** (seed 2012347), from about 34.8 s, after
   repeated power losses, wipes and cuts of controllers. A held-back announcement is suspected; the cause is not isolated.
+  An untested lead: since 2331850 any received message clears `ConnectionPool.Slot.hasUnansweredUse`, so a client never pings or
+  closes a silent connection that only carries announcements, and nothing bounds how late one arrives.
 
 ## Failures that were the simulation's own
 
