@@ -64,3 +64,16 @@ Two runs of `workloads/checkout-serial` with `--driver kafka_producer`: 600 stoc
 |---|---|---|---|---|
 | Before the deferred commit, 20 s | 42 to 66 | 1,400 to 3,600, by second | not reported | failed, as described above |
 | With it, 15 s | 23 to 108 | 2,395 | 1.06 ms | passed; the race did not occur |
+
+## Bug: idempotent producers never expired
+
+Every Java producer is idempotent by default and has a new id, so short-lived ones accumulate. The leader measured their idle time from the start of its leadership, and needed one to two days. With a leader change each day, none expired, and after 100,000 producers a partition refused every new one with `MESSAGE_TOO_LARGE`, which is fatal. A stable leader did so from 0.6 new producers a second.
+
+| Option | |
+|---|---|
+| The batches' timestamps, as in Kafka | the application sets them, and a wrong one expires a producer that is still retrying |
+| A replicated clock | new entry and snapshot formats, and entries in idle partitions |
+| Evict the oldest producer when the table is full | no minimum age, so a burst of producers could cause a duplicate |
+| **Every replica samples its log end, and a partition with over 10,000 producers uses 10 minutes (chosen)** | no format change. A restart forgets the samples, but the short period then bounds the table |
+
+A partition now sustains about 65 new producers a second (100,000 in 25 minutes), and its refusal is retriable. No test had covered expiration.

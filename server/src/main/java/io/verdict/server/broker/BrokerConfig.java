@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
  *     state of fenced epochs is dropped
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
- *     Kafka producer is kept at least
+ *     Kafka producer is kept, unless the partition has many; see {@link IdempotentExpiration}
  * @param retentionCheckInterval how often retention is applied to each replica
  * @param maxProducers the limit of producers per partition, and of producer epochs per event loop
  * @param maxOpenTransactions the limit of transactions without a marker, per partition

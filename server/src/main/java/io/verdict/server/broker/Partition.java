@@ -27,6 +27,7 @@ public final class Partition {
   private final SegmentHeads segmentHeads;
   private final PartitionReader reader;
   private final Retention retention;
+  private final IdempotentExpiration idempotentExpiration;
   private PartitionState state;
   private @Nullable PartitionLeader leader;
   private boolean isChangeQueued;
@@ -54,6 +55,7 @@ public final class Partition {
     this.segmentHeads = new SegmentHeads(replica);
     this.reader = new PartitionReader(this, replica, segmentHeads);
     this.retention = new Retention(this, replica, segmentHeads);
+    this.idempotentExpiration = new IdempotentExpiration(context.config());
   }
 
   static Partition openPartition(
@@ -169,9 +171,11 @@ public final class Partition {
     if (topicConfig != null) {
       retention.applyRetention(nowNanos / 1_000_000, topicConfig);
     }
+    idempotentExpiration.sampleOffset(nowNanos, state.getNextOffset());
     PartitionLeader activeLeader = getLeader();
     if (activeLeader != null) {
-      activeLeader.sweepProducers(nowNanos);
+      activeLeader.sweepProducers(
+          nowNanos, idempotentExpiration.getExpiredOffset(state.sequences.getSize()));
     }
   }
 

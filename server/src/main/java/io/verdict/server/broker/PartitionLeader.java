@@ -40,8 +40,6 @@ final class PartitionLeader {
   private long inheritedEndOffset;
 
   private long nextProducerSweepNanos;
-  private long expirationSampleNanos;
-  private long expirationSampleOffset;
 
   /** A write, or a duplicate of one, that is acknowledged when {@code index} is applied. */
   private record PendingWrite(long index, long baseOffset, WriteCallback callback) {}
@@ -56,12 +54,10 @@ final class PartitionLeader {
     this.startNanos = context.loop().getActiveNanos();
     this.nextOffset = state.getNextOffset();
     this.inheritedEndOffset = nextOffset;
-    this.expirationSampleNanos = context.loop().getMonotonicNanos();
-    this.expirationSampleOffset = nextOffset;
     // A random phase spreads the sweeps of partitions that gained their leaders together.
     long recheckNanos = context.config().producerRecheckInterval().toNanos();
     this.nextProducerSweepNanos =
-        expirationSampleNanos + context.loop().getRandom().nextLong(recheckNanos);
+        context.loop().getMonotonicNanos() + context.loop().getRandom().nextLong(recheckNanos);
   }
 
   /** Takes over the transactions that have no marker. */
@@ -131,7 +127,9 @@ final class PartitionLeader {
     } else if (previous != null && epoch == previous.epoch()) {
       continueEpoch(request, previous);
     } else if (previous == null && isSequenceTableFull(request.kind())) {
-      request.refuse(ErrorCode.LIMIT_EXCEEDED);
+      // A stock client retries OVERLOADED, and expiration makes room for it.
+      request.refuse(
+          request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
     } else if (request.sequence() == request.lowestPendingSequence()
         || (previous == null
             && request.kind() == WriteKind.IDEMPOTENT
@@ -283,13 +281,16 @@ final class PartitionLeader {
     }
   }
 
-  /** Drops the sequence state of fenced and expired producers, once per recheck interval. */
-  void sweepProducers(long nowNanos) {
+  /**
+   * Drops the sequence state of fenced and expired producers, once per recheck interval.
+   *
+   * @param expiredOffset an idempotent producer whose last write is below it has expired
+   */
+  void sweepProducers(long nowNanos, long expiredOffset) {
     if (nowNanos < nextProducerSweepNanos) {
       return;
     }
     nextProducerSweepNanos = nowNanos + context.config().producerRecheckInterval().toNanos();
-    long expiredOffset = advanceExpirationSample(nowNanos);
     List<ProducerEpoch> droppedProducers = new ArrayList<>();
     state.sequences.visitProducers(
         (producerId, sequenceState) -> {
@@ -302,21 +303,10 @@ final class PartitionLeader {
             droppedProducers.add(producer);
           }
         });
-    if (!droppedProducers.isEmpty()) {
-      appendControlEntry(new ControlEntry.DropProducers(droppedProducers));
+    for (int start = 0; start < droppedProducers.size(); start += MAX_ITEMS_PER_CONTROL_ENTRY) {
+      int end = Math.min(start + MAX_ITEMS_PER_CONTROL_ENTRY, droppedProducers.size());
+      appendControlEntry(new ControlEntry.DropProducers(droppedProducers.subList(start, end)));
     }
-  }
-
-  /** Returns an offset below which every write is older than the idempotent producer expiration. */
-  private long advanceExpirationSample(long nowNanos) {
-    if (nowNanos - expirationSampleNanos
-        < context.config().idempotentProducerExpiration().toNanos()) {
-      return 0;
-    }
-    long expiredOffset = expirationSampleOffset;
-    expirationSampleNanos = nowNanos;
-    expirationSampleOffset = state.getNextOffset();
-    return expiredOffset;
   }
 
   /** Fails the pending writes with {@code error}. */

@@ -10,6 +10,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.TransactionId;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,46 @@ class KafkaWriteTest {
     assertThat(appendIdempotent(0, 1, "c")).isEqualTo(new Result(ErrorCode.NONE, 2));
     assertThat(appendIdempotent(0, Integer.MAX_VALUE, "a", "b"))
         .isEqualTo(new Result(ErrorCode.NONE, -1));
+  }
+
+  @Test
+  void fullPartitionExpiresIdleIdempotentProducersThroughLeaderChanges() {
+    assertThat(appendIdempotent(0, 0, "a").error()).isEqualTo(ErrorCode.NONE);
+    int limit = BrokerConfig.DEFAULT.maxProducers() / 2;
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      SequenceTable sequences =
+          Objects.requireNonNull(fixture.nodes.get(nodeId).findPartition()).getState().sequences;
+      for (long producerId = 100; producerId < 100 + limit; producerId++) {
+        sequences.putState(~producerId, new SequenceState(0, 0, 1, 0));
+      }
+    }
+    byte[] newProducerBatch =
+        toBytes(
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE, 6, (short) 0, 0, createRecords("new")));
+    assertThat(appendBatch(newProducerBatch).error()).isEqualTo(ErrorCode.OVERLOADED);
+
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      fixture.changeLeader(sequence % 3);
+      assertThat(appendIdempotent(0, sequence, "b").error()).isEqualTo(ErrorCode.NONE);
+      fixture.runForMillis(Duration.ofMinutes(6).toMillis());
+      assertThat(appendIdempotent(0, sequence, "b"))
+          .as("a retry of the active producer")
+          .isEqualTo(new Result(ErrorCode.NONE, sequence));
+    }
+
+    assertThat(fixture.getLeader().getState().sequences.getSize()).isEqualTo(1);
+    assertThat(appendBatch(newProducerBatch)).isEqualTo(new Result(ErrorCode.NONE, 6));
+  }
+
+  @Test
+  void fewIdempotentProducersExpireOnlyAfterOneDay() {
+    IdempotentExpiration expiration = new IdempotentExpiration(BrokerConfig.DEFAULT);
+    for (int hour = 0; hour <= 72; hour++) {
+      expiration.sampleOffset(Duration.ofHours(hour).toNanos(), /* nextOffset= */ hour);
+      assertThat(expiration.getExpiredOffset(10_000))
+          .isBetween(hour - 48L, Math.max(0, hour - 24L));
+    }
   }
 
   @Test

@@ -1,0 +1,57 @@
+package io.verdict.server.broker;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells which idempotent producers of a partition are idle, from the offset of their last write.
+ * Every replica samples its log end with its own monotonic clock, so a change of leader does not
+ * delay expiration. A restart does, until the partition has too many producers.
+ */
+final class IdempotentExpiration {
+  /** Twice librdkafka's default delivery timeout, and five times that of the Java client. */
+  private static final long SHORT_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** The short idle time applies from this fraction of the producer limit. */
+  private static final int SHORT_IDLE_LIMIT_DIVISOR = 20;
+
+  private final OffsetSampler normalSampler;
+  private final OffsetSampler shortSampler = new OffsetSampler(SHORT_IDLE_NANOS);
+  private final int shortIdleProducerCount;
+
+  /** Finds an offset below which every write is at least one period old, and at most two. */
+  private static final class OffsetSampler {
+    final long periodNanos;
+    long nextSampleNanos = Long.MIN_VALUE;
+    long latestOffset;
+    long agedOffset;
+
+    OffsetSampler(long periodNanos) {
+      this.periodNanos = periodNanos;
+    }
+
+    void sampleOffset(long nowNanos, long nextOffset) {
+      if (nowNanos >= nextSampleNanos) {
+        nextSampleNanos = nowNanos + periodNanos;
+        agedOffset = latestOffset;
+        latestOffset = nextOffset;
+      }
+    }
+  }
+
+  IdempotentExpiration(BrokerConfig config) {
+    this.normalSampler = new OffsetSampler(config.idempotentProducerExpiration().toNanos());
+    this.shortIdleProducerCount = config.maxProducers() / SHORT_IDLE_LIMIT_DIVISOR;
+  }
+
+  void sampleOffset(long nowNanos, long nextOffset) {
+    normalSampler.sampleOffset(nowNanos, nextOffset);
+    shortSampler.sampleOffset(nowNanos, nextOffset);
+  }
+
+  /** Returns the offset below which the last write of an expired producer lies. */
+  long getExpiredOffset(int producerCount) {
+    return producerCount > shortIdleProducerCount
+        ? Math.max(normalSampler.agedOffset, shortSampler.agedOffset)
+        : normalSampler.agedOffset;
+  }
+}
