@@ -22,3 +22,18 @@ causes retriable refusals. `docs/performance.md` has the result (T15).
 **Bug:** a saturated client returned `UNKNOWN` after 10.05 to 10.55 s, because its calls ended at 9.5 s on
 an event loop that lagged by more than the remaining 0.5 s. The default is now 9 s. A client with its own
 loop also has a watchdog thread; one on a borrowed loop, as in `bench`, does not.
+
+## Resolutions behind a backlog of commits
+
+The independent check saw key resolutions take 10.2 s after an outage. A shard started every commit on
+arrival, up to 200,000, and its store and log are FIFO queues. A key resolution waited for all their key
+reads. So did the resolution or status of a transaction whose own commit was among them.
+
+| Option | Assessment |
+|---|---|
+| A priority lane in `ShardStore` | A read must see the writes queued before it, and `KeyManager`'s overlay depends on the order of the batches. It also leaves the log's queue. Not built |
+| A lower limit of pending commits | Each refused commit is resent, which costs more than holding it. Not built |
+| Commits wait in front of both queues (`CommitQueue`) | **Chosen.** A queued request equals one that is still in the network, so no invariant changes |
+
+Without the queue, both cases of `CommitBacklogTest` get their answer after 100,000 commits.
+The limits are fractions of `maxPendingRequests`, so the simulator's seeds with 128 exercise the queue.

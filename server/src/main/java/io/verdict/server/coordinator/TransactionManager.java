@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class TransactionManager {
   private final LeaderLog log;
   private final KeyManager keys;
   private final BrokerLinks brokers;
+  private final CommitQueue commitQueue;
   private final RelayAdvisor relayAdvisor;
   private final Authorizer authorizer;
   private final Clock clock;
@@ -53,7 +55,6 @@ final class TransactionManager {
 
   private long tickCount;
   private int inquirerCount;
-  private int pendingCommitCount;
 
   /** A decision of a closed epoch, and the principal that opened that epoch. */
   private record ClosedDecision(String owner, Decision decision) {}
@@ -99,6 +100,12 @@ final class TransactionManager {
     this.log = log;
     this.keys = keys;
     this.brokers = brokers;
+    this.commitQueue =
+        new CommitQueue(
+            context.loop(),
+            log,
+            config.maxPendingRequests(),
+            request -> handleRequest(request, false));
     this.relayAdvisor = new RelayAdvisor(context, state.getShard(), config);
     this.authorizer = context.authorizer();
     this.clock = context.loop();
@@ -139,6 +146,7 @@ final class TransactionManager {
   /** Returns whether a request or an inquiry shows that an undecided transaction has begun. */
   boolean isKnownOpen(TransactionId id) {
     return pendingDecisions.containsKey(id)
+        || commitQueue.containsRequest(id)
         || inquirers.containsKey(id)
         || deferredCommits.containsKey(id);
   }
@@ -207,12 +215,18 @@ final class TransactionManager {
       sendUndecided(request, ErrorCode.OVERLOADED);
       return;
     }
+    if (queueIfBlocked(request)) {
+      return;
+    }
     TransactionId id = request.id();
     if (epochOpen) {
-      store.runQuery(
-          schema -> schema.getStoredDecision(id), decision -> sendDecision(request, decision));
+      runQuery(
+          request,
+          schema -> schema.getStoredDecision(id),
+          decision -> sendDecision(request, decision));
     } else {
-      store.runQuery(
+      runQuery(
+          request,
           schema -> readClosedDecision(schema, id),
           found ->
               found.ifPresentOrElse(
@@ -223,6 +237,40 @@ final class TransactionManager {
                   },
                   () -> reportAbsence(request, ErrorCode.UNKNOWN_PRODUCER, confirmed)));
     }
+  }
+
+  private <T> void runQuery(
+      TransactionRequest request, ShardStore.Query<T> query, Consumer<T> callback) {
+    if (!request.commit()) {
+      store.runQuery(query, callback);
+      return;
+    }
+    commitQueue.onReadStarted();
+    store.runQuery(
+        query,
+        value -> {
+          commitQueue.onReadCompleted();
+          callback.accept(value);
+        });
+  }
+
+  /**
+   * Returns true, having queued or refused it, if {@code request} is a commit that cannot start.
+   */
+  private boolean queueIfBlocked(TransactionRequest request) {
+    if (!request.commit()) {
+      return false;
+    }
+    if (commitQueue.getStartedCount() + commitQueue.getQueuedCount() >= maxPendingRequests
+        && !commitQueue.containsRequest(request.id())) {
+      sendUndecided(request, ErrorCode.OVERLOADED);
+      return true;
+    }
+    boolean blocked = commitQueue.isBlocked();
+    if (blocked) {
+      commitQueue.addRequest(request);
+    }
+    return blocked;
   }
 
   private static Optional<ClosedDecision> readClosedDecision(StoreSchema schema, TransactionId id)
@@ -261,29 +309,27 @@ final class TransactionManager {
   }
 
   private void startDecision(TransactionRequest request) {
-    ErrorCode error = request.commit() ? getCommitError() : getAbortError();
+    ErrorCode error = request.commit() ? log.getAdmissionError() : getAbortError();
     if (error != ErrorCode.NONE) {
       sendUndecided(request, error);
+      return;
+    }
+    if (queueIfBlocked(request)) {
       return;
     }
     PendingDecision pending = new PendingDecision(request, clock.getMonotonicNanos());
     pendingDecisions.put(request.id(), pending);
     if (request.commit()) {
-      pendingCommitCount++;
+      commitQueue.onCommitStarted();
     }
     prepareDecision(pending);
-  }
-
-  private ErrorCode getCommitError() {
-    ErrorCode error = log.getAdmissionError();
-    boolean overloaded = pendingCommitCount >= maxPendingRequests || store.isBacklogged();
-    return error == ErrorCode.NONE && overloaded ? ErrorCode.OVERLOADED : error;
   }
 
   /** Aborts have a queue of their own, so that commits cannot displace resolutions. */
   private ErrorCode getAbortError() {
     ErrorCode error = log.getResolutionError();
-    boolean overloaded = pendingDecisions.size() - pendingCommitCount >= maxPendingRequests;
+    boolean overloaded =
+        pendingDecisions.size() - commitQueue.getStartedCount() >= maxPendingRequests;
     return error == ErrorCode.NONE && overloaded ? ErrorCode.OVERLOADED : error;
   }
 
@@ -292,7 +338,13 @@ final class TransactionManager {
     if (key == null) {
       appendDecision(pending, null);
     } else {
-      keys.readKey(key, keyRecord -> appendDecision(pending, keyRecord));
+      commitQueue.onReadStarted();
+      keys.readKey(
+          key,
+          keyRecord -> {
+            commitQueue.onReadCompleted();
+            appendDecision(pending, keyRecord);
+          });
     }
   }
 
@@ -332,7 +384,7 @@ final class TransactionManager {
     TransactionId id = pending.request.id();
     pendingDecisions.remove(id);
     if (pending.request.commit()) {
-      pendingCommitCount--;
+      commitQueue.onCommitDecided();
       relayAdvisor.onCommit(id.producerId(), pending.request.requester().connection());
     }
     AbortReason abortReason = decision.abortReason();
@@ -351,6 +403,10 @@ final class TransactionManager {
       sendDecision(partitions, id, decision);
     }
     pushOutcome(id, decision, pending.participantGroupIds);
+    TransactionRequest overtakenCommit = commitQueue.removeRequest(id);
+    if (overtakenCommit != null) {
+      sendDecision(overtakenCommit, decision);
+    }
     closeEpochIfFragmented(id);
   }
 
