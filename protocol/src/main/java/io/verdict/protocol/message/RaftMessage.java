@@ -100,7 +100,7 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       implements RaftMessage, GroupMessage {}
 
   /**
-   * Announces that an elected leader has stopped leading.
+   * Announces that an elected leader has stopped leading, or that its successor declines.
    *
    * @param successorId the node that must campaign immediately, or -1
    */

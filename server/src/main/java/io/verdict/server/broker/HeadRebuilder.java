@@ -14,7 +14,7 @@ final class HeadRebuilder {
   private static final int READ_BYTES = 1 << 20;
 
   private final LogReader log;
-  private final PartitionState state;
+  private final PartitionReplayer state;
   private final long baseIndex;
   private final Consumer<byte @Nullable []> callback;
 
@@ -22,7 +22,7 @@ final class HeadRebuilder {
   HeadRebuilder(
       LogReader log, byte[] previousHead, long baseIndex, Consumer<byte @Nullable []> callback) {
     this.log = log;
-    this.state = new PartitionState(previousHead, 0, 0);
+    this.state = new PartitionReplayer(previousHead);
     this.baseIndex = baseIndex;
     this.callback = callback;
   }
@@ -43,23 +43,9 @@ final class HeadRebuilder {
     int entryCount = (int) Math.min(range.entries().size(), baseIndex + 1 - range.firstIndex());
     for (LogEntry entry : range.entries().subList(0, entryCount)) {
       if (entry.type() == LogEntry.Type.COMMAND) {
-        applyCommand(entry);
+        state.applyEntry(entry.term(), entry.payload());
       }
     }
     replayEntries(range.firstIndex() + entryCount);
-  }
-
-  private void applyCommand(LogEntry entry) {
-    if (!ControlEntry.isControlEntry(entry.payload())) {
-      state.applyWrite(new WriteEntry(entry.payload()), entry.term(), 0);
-      return;
-    }
-    ControlEntry control = ControlEntry.decodeEntry(entry.payload());
-    if (control instanceof ControlEntry.Markers markers) {
-      markers.committed().forEach(id -> state.applyMarker(id, /* committed= */ true));
-      markers.aborted().forEach(id -> state.applyMarker(id, /* committed= */ false));
-    } else if (control instanceof ControlEntry.DropProducers drop) {
-      drop.producers().forEach(state::dropProducer);
-    }
   }
 }

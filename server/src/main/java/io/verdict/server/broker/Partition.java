@@ -314,6 +314,11 @@ public final class Partition {
     }
 
     @Override
+    public Replayer createReplayer(byte[] snapshot) {
+      return new PartitionReplayer(snapshot);
+    }
+
+    @Override
     public void onLeadershipGained() {
       leader = new PartitionLeader(context, replica, Partition.this, state);
       leader.inheritTransactions();

@@ -100,16 +100,6 @@ public final class Coordinator {
     return ownedShards.stream().map(Shard::getReplica).toList();
   }
 
-  /**
-   * Declares that {@code groupId}, if it is a shard, continues from a log that may lack entries.
-   */
-  public void prepareRecovery(int groupId) {
-    Shard shard = getShard(GroupIds.getShard(groupId));
-    if (shard != null) {
-      shard.prepareRecovery();
-    }
-  }
-
   private void setTargetVoters(ClusterDescription description) {
     int[] nodeIds =
         description.controllers().stream()

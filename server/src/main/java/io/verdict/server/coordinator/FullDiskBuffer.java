@@ -18,13 +18,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps on the heap the writes that a store refuses for lack of space, so that reads continue and
- * see them. The node refuses new work meanwhile, so few writes arrive. Only a flush waits.
+ * see them. Only a flush waits. {@link ShardStore} bounds their number, by refusing log entries.
  */
 final class FullDiskBuffer implements KeyValueStore {
   private static final Logger LOG = LoggerFactory.getLogger(FullDiskBuffer.class);
-
-  /** About 40 MB of heap. Beyond it the node halts, and its next start replays the state log. */
-  static final int MAX_BUFFERED_ENTRIES = 250_000;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
@@ -60,9 +57,16 @@ final class FullDiskBuffer implements KeyValueStore {
       NavigableMap<byte[], byte[]> table =
           bufferedTables.computeIfAbsent(tableId, unused -> createSortedMap());
       entries.forEach(entry -> table.put(entry.key(), entry.value()));
-      if (bufferedTables.values().stream().mapToInt(Map::size).sum() > MAX_BUFFERED_ENTRIES) {
-        throw full;
-      }
+    }
+  }
+
+  @Override
+  public synchronized int retryDeferredWrites() throws IOException {
+    try {
+      drainBuffer();
+      return 0;
+    } catch (DiskFullException full) {
+      return bufferedTables.values().stream().mapToInt(Map::size).sum();
     }
   }
 

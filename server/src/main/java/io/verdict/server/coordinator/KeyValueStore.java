@@ -32,6 +32,11 @@ public interface KeyValueStore {
   /** Makes all earlier writes durable. */
   void flushWrites() throws IOException;
 
+  /** Retries the writes that wait for disk space, and returns how many still do. */
+  default int retryDeferredWrites() throws IOException {
+    return 0;
+  }
+
   /** A key and its value. Neither array is modified. */
   record Entry(byte[] key, byte[] value) {}
 

@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.LogReader;
@@ -9,13 +10,12 @@ import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.runtime.LoopContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one shard of the state log. */
 final class Shard implements StateMachine {
-
-  private static final List<StateRecord> RECOVERY_RECORDS = List.of(new StateRecord.RecoverShard());
 
   private final LoopContext context;
   private final Replica replica;
@@ -25,9 +25,6 @@ final class Shard implements StateMachine {
   private final Consumer<Replica> leadershipListener;
   private ShardState state;
   private @Nullable ShardLeader leader;
-
-  /** Set from {@link #prepareRecovery} until a {@link StateRecord.RecoverShard} is applied. */
-  private boolean recoveryPending;
 
   Shard(
       LoopContext context,
@@ -57,11 +54,6 @@ final class Shard implements StateMachine {
 
   long getLogTimeMillis() {
     return state.getLogTimeMillis();
-  }
-
-  /** Makes this replica log a recovery before it next leads, unless another one does. */
-  void prepareRecovery() {
-    recoveryPending = true;
   }
 
   void handleRequest(TransactionRequest request) {
@@ -112,16 +104,24 @@ final class Shard implements StateMachine {
     if (leader != null && leader.log().getTerm() != term) {
       onLeadershipLost();
     }
-    StateLogEntry entry = StateLogEntry.decodePayload(payload);
-    state.applyEntry(index, entry);
+    state.applyEntry(index, StateLogEntry.decodePayload(payload));
     if (leader != null) {
       leader.onEntryApplied(index);
-    } else if (entry.records().equals(RECOVERY_RECORDS)) {
-      recoveryPending = false;
-      if (replica.isLeader()) {
-        startTerm();
+    }
+  }
+
+  @Override
+  public byte[] createRecoveryCommand() {
+    // Log time must not fall below that of the entries that are not applied yet.
+    long logTimeMillis = getLogTimeMillis();
+    for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
+      LogEntry entry = Objects.requireNonNull(replica.getLog().getCachedEntry(index));
+      if (entry.type() == LogEntry.Type.COMMAND) {
+        logTimeMillis = StateLogEntry.decodePayload(entry.payload()).logTimeMillis();
       }
     }
+    return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
+        .encodePayload();
   }
 
   @Override
@@ -138,15 +138,6 @@ final class Shard implements StateMachine {
   @Override
   public void onLeadershipGained() {
     onLeadershipLost();
-    if (recoveryPending) {
-      replica.appendEntry(
-          new StateLogEntry(getLogTimeMillis(), 0, 0, RECOVERY_RECORDS).encodePayload());
-    } else {
-      startTerm();
-    }
-  }
-
-  private void startTerm() {
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, config);
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardStore implements StateMachine.ExternalState {
   private static final int MAX_BATCH_OPERATIONS = 4_096;
-  private static final int MAX_PENDING_WRITES = 250_000;
+
+  /** About 40 MB of heap. */
+  static final int MAX_PENDING_WRITES = 250_000;
 
   private static final VersionedCodec<Cursor> CURSOR_CODEC = new VersionedCodec<>(Cursor.class, 1);
   private static final VersionedCodec<ChunkData> CHUNK_CODEC =
@@ -42,6 +44,10 @@ final class ShardStore implements StateMachine.ExternalState {
   private Batch batch = new Batch();
   private boolean submitScheduled;
   private int pendingWriteCount;
+
+  /** The writes that wait on the heap for disk space. Set by the worker. */
+  private volatile int deferredWriteCount;
+
   private int pendingQueryCount;
   private long appliedIndex;
   private long keyHorizonMillis;
@@ -173,7 +179,7 @@ final class ShardStore implements StateMachine.ExternalState {
 
   @Override
   public boolean isBacklogged() {
-    return pendingWriteCount >= MAX_PENDING_WRITES;
+    return pendingWriteCount + deferredWriteCount >= MAX_PENDING_WRITES;
   }
 
   /** Submits the queued operations. An empty batch still drops the expired keys. */
@@ -213,6 +219,7 @@ final class ShardStore implements StateMachine.ExternalState {
       write.accept(schema);
     }
     schema.completeWrites(horizonMillis, baseIndex);
+    deferredWriteCount = getTables().retryDeferredWrites();
     @Nullable KeyRecord[] keyRecords = schema.getKeys(submitted.keys);
     List<Runnable> queryCallbacks = new ArrayList<>(submitted.queries.size());
     for (Query<Runnable> query : submitted.queries) {

@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
  * has answered that it belongs to none. So a wiped majority cannot found a second cluster. No node
  * serves, and no broker joins, until a controller majority has stored the founding. So a founder
  * that loses its disk earlier can found again without leaving nodes or clients in another cluster.
+ *
+ * <p>The answer "no cluster" is therefore a promise to store no founding of an earlier founder. A
+ * controller that gives it discards the answers in flight to it, one of which may carry such a
+ * founding, and does not give it while it is storing one.
  */
 public final class StartupCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
@@ -43,15 +47,21 @@ public final class StartupCheck {
 
   private final EventLoop loop;
   private final DataDirectory directory;
+  private final WitnessStore witnesses;
   private final Worker worker;
   private final List<Controller> controllers;
   private final int shardCount;
   private final int nodeId;
+  private final int founderId;
   private final Map<Integer, Query> queries = new LinkedHashMap<>();
   private Consumer<Founding> onComplete = unused -> {};
   private long startNanos;
   private long lastLogNanos;
   private @Nullable Founding founding;
+
+  /** The run of the founder that was last told that this node belongs to no cluster. */
+  private @Nullable NodeIdentity promisedFounder;
+
   private boolean oldCopy;
   private boolean complete;
 
@@ -65,10 +75,12 @@ public final class StartupCheck {
       int shardCount) {
     this.loop = loop;
     this.directory = directory;
+    this.witnesses = witnesses;
     this.worker = worker;
     this.controllers = controllers;
     this.shardCount = shardCount;
     nodeId = directory.getNodeIdentity().nodeId();
+    founderId = controllers.stream().mapToInt(Controller::nodeId).min().orElseThrow();
     founding = directory.getFounding();
     Map<Integer, Address> addresses = witnesses.getAddresses();
     controllers.forEach(controller -> addresses.put(controller.nodeId(), controller.address()));
@@ -84,17 +96,30 @@ public final class StartupCheck {
     pollWitnesses();
   }
 
-  /** Returns the handler of connections accepted before the check completes. */
-  public static ConnectionHandler createHandler(DataDirectory directory, WitnessStore witnesses) {
+  /** Returns the handler of connections that a loop accepts before the check completes. */
+  public ConnectionHandler createHandler(int loopIndex) {
     return new ConnectionHandler() {
       @Override
       public void onMessage(Connection connection, Message message) {
-        if (message instanceof StartupQuery && connection.getPeer().node() != null) {
-          Witness.answerQuery(connection, directory, witnesses);
+        NodeIdentity sender = connection.getPeer().node();
+        // Queries are addressed to loop 0, which runs the check.
+        if (loopIndex == 0 && message instanceof StartupQuery && sender != null) {
+          answerQuery(connection, sender);
         }
         connection.close();
       }
     };
+  }
+
+  private void answerQuery(Connection connection, NodeIdentity sender) {
+    if (founding != null && directory.getFounding() == null) {
+      return; // The founding is not durable yet, and the sender asks again.
+    }
+    if (founding == null && sender.nodeId() == founderId && !sender.equals(promisedFounder)) {
+      promisedFounder = sender;
+      queries.values().forEach(Query::close);
+    }
+    Witness.answerQuery(connection, directory, witnesses);
   }
 
   private void pollWitnesses() {
@@ -116,7 +141,6 @@ public final class StartupCheck {
   private void checkCompletion() {
     List<ReplicaId> members = getAnsweredControllers();
     int answerCount = members.size();
-    int founderId = controllers.stream().mapToInt(Controller::nodeId).min().orElseThrow();
     if (founding == null && nodeId == founderId && answerCount == controllers.size()) {
       UUID clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
       LOG.info("Founding cluster {}", clusterId);

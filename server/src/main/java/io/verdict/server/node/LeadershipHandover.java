@@ -38,7 +38,7 @@ final class LeadershipHandover {
           loop.scheduleRepeating(
               POLL_INTERVAL.toNanos(),
               () -> {
-                if (!nodeLoop.raft().transferElectedLeaderships()) {
+                if (!nodeLoop.raft().prepareShutdown()) {
                   electedGroupsMoved.complete(null);
                 }
               });

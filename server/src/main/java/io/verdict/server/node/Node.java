@@ -3,7 +3,6 @@ package io.verdict.server.node;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.broker.Broker;
@@ -113,10 +112,6 @@ public final class Node {
     return servingLoops;
   }
 
-  public BrokerNode getBrokerNode() {
-    return brokerNode;
-  }
-
   public KafkaNode getKafkaNode() {
     return kafkaNode;
   }
@@ -127,15 +122,6 @@ public final class Node {
 
   private void startCheck() throws IOException {
     environment.network().setLocalIdentity(directory.getNodeIdentity());
-    ConnectionHandler startupHandler = StartupCheck.createHandler(directory, witnesses);
-    environment
-        .network()
-        .listen(
-            config.listener(),
-            loopIndex -> {
-              NodeLoop nodeLoop = nodeLoops.get(loopIndex);
-              return nodeLoop == null ? startupHandler : nodeLoop.context().dispatcher();
-            });
     StartupCheck check =
         new StartupCheck(
             loops.get(0),
@@ -144,6 +130,16 @@ public final class Node {
             identityWorker,
             config.controllers(),
             config.shardCount());
+    environment
+        .network()
+        .listen(
+            config.listener(),
+            loopIndex -> {
+              NodeLoop nodeLoop = nodeLoops.get(loopIndex);
+              return nodeLoop == null
+                  ? check.createHandler(loopIndex)
+                  : nodeLoop.context().dispatcher();
+            });
     loops.get(0).execute(() -> check.start(this::startLoops));
   }
 

@@ -2,13 +2,11 @@ package io.verdict.server.node;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
-import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.message.NodeMessage.RecoveryReport;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.LoopContext;
@@ -50,7 +48,7 @@ record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSup
 
   private void recoverGroups(Connection connection, RecoverGroups request) {
     collectResults(
-        loop -> recoverLoop(loop, request),
+        loop -> loop.raft().recoverGroups(request.directoryIds(), request.apply()),
         new ArrayList<>(),
         groups ->
             connection.send(
@@ -58,16 +56,6 @@ record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSup
                     request.requestId(),
                     ErrorCode.NONE,
                     groups.stream().flatMap(List::stream).toList())));
-  }
-
-  private static List<GroupWithoutMajority> recoverLoop(NodeLoop loop, RecoverGroups request) {
-    List<GroupWithoutMajority> groups =
-        loop.raft().recoverGroups(request.directoryIds(), request.apply());
-    Coordinator coordinator = loop.coordinator();
-    if (request.apply() && coordinator != null) {
-      groups.forEach(group -> coordinator.prepareRecovery(group.groupId()));
-    }
-    return groups;
   }
 
   /** Runs {@code query} on each remaining loop in turn, then {@code callback} on this one. */

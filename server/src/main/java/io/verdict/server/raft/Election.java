@@ -127,6 +127,11 @@ final class Election {
     if (resign.successorId() == host.getNodeId() && isEligible()) {
       reason = "the leader handed over";
       requestVotes();
+    } else if (resign.successorId() == host.getNodeId()) {
+      // Declining spares the other voters their election timeout.
+      leaderLeaseEndNanos = 0;
+      Resign declined = new Resign(replica.getGroupId(), replica.getTerm(), NO_NODE);
+      replica.getPeerIds().forEach(id -> host.sendToNode(id, replica.getGroupId(), declined));
     } else if (resign.successorId() == NO_NODE) {
       onLeaderLoss("the leader resigned");
     } else {
@@ -153,7 +158,8 @@ final class Election {
     Member member = replica.getMember();
     return (log.getMembership().voters().contains(member)
             || log.getCommittedMembership().voters().contains(member))
-        && host.getNowNanos() >= abstentionEndNanos;
+        && host.getNowNanos() >= abstentionEndNanos
+        && !host.isStopping();
   }
 
   private void requestPreVotes() {

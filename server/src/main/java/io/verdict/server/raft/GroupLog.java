@@ -48,6 +48,13 @@ public interface GroupLog extends LogReader {
   /** Replaces a range reported to {@link Owner#onCorruption} with another replica's entries. */
   void repairEntries(long firstIndex, List<LogEntry> entries);
 
+  /**
+   * Makes the log start at {@code head}, an applied index that may be inside a segment. {@code
+   * entries} follow it, and replace a corrupt range that began before it. Both are kept in memory
+   * only, so after a restart the corruption is reported again.
+   */
+  void replacePrefix(Snapshot head, List<LogEntry> entries);
+
   /** The replica that uses a log. Storage calls it on the event loop, never from within a call. */
   interface Owner {
     /** Returns the state at the applied index, for a checkpoint or the head of a new segment. */
@@ -56,7 +63,10 @@ public interface GroupLog extends LogReader {
     /** Runs {@code onDurable} once state that is kept outside snapshots is durable up to now. */
     void flushExternalState(Runnable onDurable);
 
-    /** Reports committed entries, from firstIndex to lastIndex, that failed their checksum. */
+    /**
+     * Reports committed entries, from firstIndex to lastIndex, that failed their checksum. The base
+     * index stands for the oldest segment's head.
+     */
     void onCorruption(long firstIndex, long lastIndex);
   }
 }

@@ -70,6 +70,11 @@ final class Leader {
   /** Appends the first entry of the term. */
   void start() {
     updateReplicators();
+    byte[] recoveryCommand =
+        log.isMembershipOverridden() ? log.getStateMachine().createRecoveryCommand() : null;
+    if (recoveryCommand != null) {
+      appendEntry(LogEntry.Type.COMMAND, recoveryCommand);
+    }
     // The first entry of a log tells the founding membership to replicas that join later.
     if (termStartIndex == 1 || log.isMembershipOverridden()) {
       appendEntry(LogEntry.Type.MEMBERSHIP, log.getMembership().encode());

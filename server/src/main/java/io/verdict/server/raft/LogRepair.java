@@ -2,16 +2,22 @@ package io.verdict.server.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.RaftMessage.FetchEntries;
 import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replaces corrupt ranges of committed entries, asking the other replicas in turn. */
+/**
+ * Replaces corrupt ranges of committed entries, asking the other replicas in turn. If they no
+ * longer hold a range, or the oldest head is corrupt, the log gets a new start instead.
+ */
 final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
@@ -23,11 +29,29 @@ final class LogRepair {
   /** The first range is being repaired. */
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
 
+  private @Nullable PrefixDownload download;
   private int requestCount;
   private long retryNanos;
 
   /** A corrupt range and the prefix of it that has been fetched. */
-  private record Range(long firstIndex, long lastIndex, List<LogEntry> entries) {
+  private static final class Range {
+    final long firstIndex;
+    final long lastIndex;
+
+    /** The log's base index when the range was reported. */
+    final long baseIndex;
+
+    final List<LogEntry> entries = new ArrayList<>();
+
+    /** The answers of replicas that lack the next entry. */
+    int missCount;
+
+    Range(long firstIndex, long lastIndex, long baseIndex) {
+      this.firstIndex = firstIndex;
+      this.lastIndex = lastIndex;
+      this.baseIndex = baseIndex;
+    }
+
     long getNextIndex() {
       return firstIndex + entries.size();
     }
@@ -40,27 +64,77 @@ final class LogRepair {
   }
 
   void addRange(long firstIndex, long lastIndex) {
-    if (ranges.stream()
-        .noneMatch(r -> r.firstIndex() == firstIndex && r.lastIndex() == lastIndex)) {
-      ranges.add(new Range(firstIndex, lastIndex, new ArrayList<>()));
+    if (ranges.stream().noneMatch(r -> r.firstIndex == firstIndex && r.lastIndex == lastIndex)) {
+      ranges.add(new Range(firstIndex, lastIndex, storage.getBaseIndex()));
     }
   }
 
   /** Returns whether a range is still corrupt. */
   boolean poll(long nowNanos) {
-    ranges.removeIf(range -> range.firstIndex() <= storage.getBaseIndex());
-    if (!ranges.isEmpty() && nowNanos >= retryNanos) {
-      List<Integer> peerIds = replica.getPeerIds();
-      if (!peerIds.isEmpty()) {
-        int peerIndex = Math.floorMod(requestCount++, peerIds.size());
-        if (peerIndex == 0) {
-          // A range that no replica holds must not block the others.
-          ranges.add(ranges.remove());
-        }
-        fetchEntries(peerIds.get(peerIndex));
-      }
+    // What remains corrupt of a range that the base index has entered is reported again.
+    long baseIndex = storage.getBaseIndex();
+    ranges.removeIf(range -> range.firstIndex <= baseIndex && range.baseIndex != baseIndex);
+    if (download != null && !download.isActive()) {
+      download = null;
+    }
+    if (!ranges.isEmpty() && download == null && nowNanos >= retryNanos) {
+      startAttempt();
     }
     return !ranges.isEmpty();
+  }
+
+  private void startAttempt() {
+    retryNanos = host.getNowNanos() + RETRY_DELAY_NANOS;
+    List<Integer> peerIds = replica.getPeerIds();
+    int peerIndex = Math.floorMod(requestCount++, Math.max(1, peerIds.size()));
+    if (peerIndex == 0) {
+      // A range that cannot be repaired must not block the others.
+      ranges.add(ranges.remove());
+    }
+    Range range = ranges.element();
+    boolean needsPrefix = range.firstIndex <= range.baseIndex || range.missCount >= peerIds.size();
+    if (!needsPrefix) {
+      fetchEntries(peerIds.get(peerIndex));
+    } else if (!GroupIds.isPartition(replica.getGroupId())) {
+      discardPrefix(ranges.remove());
+    } else if (!peerIds.isEmpty()) {
+      range.missCount = 0; // If this fails, the peers are asked for the entries again.
+      download =
+          new PrefixDownload(
+              host,
+              replica,
+              peerIds.get(peerIndex),
+              range.firstIndex,
+              range.lastIndex,
+              (head, entries) -> {
+                ranges.remove(range);
+                replacePrefix(head, entries);
+              });
+    }
+  }
+
+  /** No consumer reads the entries of an elected group, and its snapshots hold their effects. */
+  private void discardPrefix(Range range) {
+    for (LogReader.Segment segment : storage.getSegments()) {
+      if (segment.baseIndex() > range.baseIndex && segment.baseIndex() >= range.lastIndex) {
+        LOG.warn(
+            "Deleting corrupt segments: groupId={}, baseIndex={}",
+            replica.getGroupId(),
+            segment.baseIndex());
+        storage.deleteSegmentsThrough(segment.baseIndex());
+        return;
+      }
+    }
+    replacePrefix(replica.createSnapshot(), List.of());
+  }
+
+  private void replacePrefix(Snapshot head, List<LogEntry> entries) {
+    LOG.warn(
+        "Replacing the corrupt start of a log: groupId={}, previousBaseIndex={}, baseIndex={}",
+        replica.getGroupId(),
+        storage.getBaseIndex(),
+        head.index());
+    storage.replacePrefix(head, entries);
   }
 
   private void fetchEntries(int nodeId) {
@@ -72,30 +146,41 @@ final class LogRepair {
         new FetchEntries(groupId, replica.getTerm(), ranges.element().getNextIndex()));
   }
 
+  void handleChunk(SnapshotChunk chunk) {
+    if (download != null) {
+      download.handleChunk(chunk);
+    }
+  }
+
   void handleEntries(int nodeId, FetchedEntries response) {
+    if (download != null) {
+      download.handleEntries(nodeId, response);
+      return;
+    }
     Range range = ranges.peek();
     if (range == null
-        || range.firstIndex() <= storage.getBaseIndex()
+        || range.firstIndex <= storage.getBaseIndex()
         || response.previousIndex() != range.getNextIndex() - 1) {
       return;
     }
+    range.missCount = response.entries().isEmpty() ? range.missCount + 1 : 0;
     for (LogEntry entry : response.entries()) {
       // The same index and term imply the same entry.
       long index = range.getNextIndex();
-      if (index > range.lastIndex() || entry.term() != storage.getTerm(index)) {
+      if (index > range.lastIndex || entry.term() != storage.getTerm(index)) {
         break;
       }
-      range.entries().add(entry);
+      range.entries.add(entry);
     }
     boolean progressed = range.getNextIndex() > response.previousIndex() + 1;
-    if (range.getNextIndex() > range.lastIndex()) {
+    if (range.getNextIndex() > range.lastIndex) {
       LOG.info(
           "Repairing entries: groupId={}, firstIndex={}, lastIndex={}, sourceId={}",
           replica.getGroupId(),
-          range.firstIndex(),
-          range.lastIndex(),
+          range.firstIndex,
+          range.lastIndex,
           nodeId);
-      storage.repairEntries(range.firstIndex(), ranges.remove().entries());
+      storage.repairEntries(range.firstIndex, ranges.remove().entries);
     }
     if (progressed && !ranges.isEmpty()) {
       fetchEntries(nodeId);

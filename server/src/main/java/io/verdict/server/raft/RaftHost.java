@@ -53,6 +53,7 @@ public final class RaftHost implements ReplicaHost {
   private boolean flushScheduled;
   private boolean extraPollScheduled;
   private boolean diskStalled;
+  private boolean stopping;
   private long completedSyncNumber = -1;
   private long electionCount;
   private long uncommittedBytes;
@@ -165,8 +166,12 @@ public final class RaftHost implements ReplicaHost {
     return maxLag;
   }
 
-  /** Starts to hand over each elected group that this loop leads. Returns whether there is one. */
-  public boolean transferElectedLeaderships() {
+  /**
+   * Starts to hand over each elected group that this loop leads, and returns whether there is one.
+   * The node is about to exit, so its replicas never campaign again.
+   */
+  public boolean prepareShutdown() {
+    stopping = true;
     List<RaftReplica> leaders =
         electedReplicas.stream()
             .filter(replica -> replica.hasQuorum() && !replica.getPeerIds().isEmpty())
@@ -359,6 +364,10 @@ public final class RaftHost implements ReplicaHost {
 
   boolean isDiskStalled() {
     return diskStalled;
+  }
+
+  boolean isStopping() {
+    return stopping;
   }
 
   int getNodeId() {

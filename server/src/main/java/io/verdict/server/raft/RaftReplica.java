@@ -171,8 +171,13 @@ final class RaftReplica implements Replica, GroupLog.Owner {
       getExporter().handleFetchEntries(connection, request.firstIndex());
     } else if (message instanceof FetchSnapshot request) {
       getExporter().handleFetchSnapshot(connection, request);
-    } else if (message instanceof SnapshotChunk chunk && download != null) {
-      download.handleChunk(chunk);
+    } else if (message instanceof SnapshotChunk chunk) {
+      if (repair != null) {
+        repair.handleChunk(chunk);
+      }
+      if (download != null) {
+        download.handleChunk(chunk);
+      }
     } else if (message instanceof FetchedEntries response) {
       if (repair != null) {
         repair.handleEntries(senderId, response);
@@ -367,7 +372,12 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   /** Removes voters without their consent. The survivors' best log then wins as usual. */
   void removeLostVoters(Predicate<Member> isLost) {
-    if (getReplicaLog().overrideMembership(isLost) && leader != null) {
+    if (!getReplicaLog().overrideMembership(isLost) || leader == null) {
+      return;
+    }
+    if (election != null) {
+      stopLeading(); // A recovery is logged at the start of a term.
+    } else {
       leader.appendMembership(getReplicaLog().getMembership());
     }
   }

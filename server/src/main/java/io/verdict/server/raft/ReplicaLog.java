@@ -211,6 +211,7 @@ final class ReplicaLog {
   }
 
   private void findLatestMembership() {
+    overridingMembership = null;
     for (long index = storage.getLastIndex(); index > commitIndex; index--) {
       LogEntry entry = requireNonNull(storage.getCachedEntry(index));
       if (entry.type() == LogEntry.Type.MEMBERSHIP) {

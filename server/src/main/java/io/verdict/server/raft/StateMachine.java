@@ -22,6 +22,15 @@ public interface StateMachine {
   /** Called when it stops leading. Entries that it appended may still commit. */
   default void onLeadershipLost() {}
 
+  /**
+   * Returns a command that marks that committed entries may have been lost, or null. It precedes
+   * the membership of an operator's recovery in the log, so no log holds that membership without
+   * it.
+   */
+  default byte @Nullable [] createRecoveryCommand() {
+    return null;
+  }
+
   /** Returns the offset of the next record, for logs that consumers read by offset. */
   default long getNextOffset() {
     return 0;
@@ -29,6 +38,18 @@ public interface StateMachine {
 
   default long getMaxTimestamp() {
     return -1;
+  }
+
+  /** Returns a copy of {@code state} that a partition can advance, to recompute a snapshot. */
+  default Replayer createReplayer(byte[] state) {
+    throw new UnsupportedOperationException("Only a partition recomputes its snapshots");
+  }
+
+  /** A past state, which has no effect on the replica's own. */
+  interface Replayer {
+    void applyEntry(long term, byte[] payload);
+
+    byte[] createSnapshot();
   }
 
   default @Nullable ExternalState getExternalState() {

@@ -17,6 +17,13 @@ final class LogSegment {
   private SegmentInfo writtenInfo;
 
   private @Nullable Snapshot unwrittenHead;
+
+  /** Replaces the head of a corrupt file, and hides the file's entries up to its index. */
+  private @Nullable Snapshot replacementHead;
+
+  /** The entries after {@link #replacementHead} that the file cannot supply. */
+  private List<LogEntry> replacementEntries = List.of();
+
   private List<IndexPoint> unqueuedPoints = new ArrayList<>();
   private long lastIndex;
   private long entryBytes;
@@ -42,7 +49,7 @@ final class LogSegment {
   }
 
   long getBaseIndex() {
-    return queuedInfo.baseIndex();
+    return replacementHead != null ? replacementHead.index() : queuedInfo.baseIndex();
   }
 
   long getLastIndex() {
@@ -73,8 +80,21 @@ final class LogSegment {
     return writtenInfo;
   }
 
-  @Nullable Snapshot getUnwrittenHead() {
-    return unwrittenHead;
+  /** Returns the head if it must not be read from the file. */
+  @Nullable Snapshot getCachedHead() {
+    return replacementHead != null ? replacementHead : unwrittenHead;
+  }
+
+  void replacePrefix(Snapshot head, List<LogEntry> entries) {
+    replacementHead = head;
+    replacementEntries = List.copyOf(entries);
+  }
+
+  /** Returns the replacement entries from {@code firstIndex}, which is above the base index. */
+  List<LogEntry> getReplacementEntries(long firstIndex) {
+    int count = replacementEntries.size();
+    return replacementEntries.subList(
+        (int) Math.min(count, firstIndex - getBaseIndex() - 1), count);
   }
 
   boolean isDeleted() {

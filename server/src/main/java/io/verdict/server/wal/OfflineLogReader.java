@@ -13,7 +13,6 @@ public final class OfflineLogReader {
   private static final int READ_BYTES = 1 << 20;
 
   private final Disk disk;
-  private final long walPosition;
   private final SortedMap<Integer, GroupState> groups = new TreeMap<>();
 
   /**
@@ -41,17 +40,12 @@ public final class OfflineLogReader {
 
   private OfflineLogReader(Disk disk, Recovery.Result state) {
     this.disk = disk;
-    this.walPosition = state.position();
     state.groups().forEach(group -> groups.put(group.groupId(), group));
   }
 
   /** Loads the checkpoint and the WAL, and fails as {@link NodeStorage#open} would. */
   public static OfflineLogReader open(Disk disk) throws IOException {
     return new OfflineLogReader(disk, Recovery.readState(disk));
-  }
-
-  public long getWalPosition() {
-    return walPosition;
   }
 
   /** Returns the logs in the order of their group ids. */

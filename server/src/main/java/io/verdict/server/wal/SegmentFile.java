@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>Each entry and index point has its own checksum, and an entry's bytes depend only on the entry
  * and its index. So another replica's entries repair a range in place, and a damaged index point
  * only lengthens a scan. Replicas start their segments at different indexes, so only its own copy
- * can repair a head.
+ * can repair a head in the file.
  */
 final class SegmentFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);

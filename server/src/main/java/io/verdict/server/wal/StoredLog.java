@@ -297,6 +297,20 @@ final class StoredLog implements GroupLog {
     }
   }
 
+  @Override
+  public void replacePrefix(Snapshot head, List<LogEntry> entries) {
+    check(
+        head.index() <= getAppliedIndex() && head.term() == getTerm(head.index()),
+        "Group %s cannot start at index %s of term %s: appliedIndex=%s",
+        groupId,
+        head.index(),
+        head.term(),
+        getAppliedIndex());
+    deleteSegmentsThrough(head.index());
+    segments.get(0).replacePrefix(head, entries);
+    baseIndex = head.index();
+  }
+
   /** Queues the buffered entries for writing to the last segment. */
   void queueChunk() {
     long heapBytes = bufferedHeapBytes;
@@ -377,7 +391,7 @@ final class StoredLog implements GroupLog {
                   && (target.value() <= getBaseIndex() || target.value() > getLastIndex()))) {
             callback.accept(null);
           } else if (cache.applied.startsAtOrBefore(target)
-              || cache.applied.getFirstIndex() == getBaseIndex() + 1) {
+              || cache.applied.getFirstIndex() <= getBaseIndex() + 1) {
             long firstIndex = byIndex ? target.value() : cache.applied.findTarget(target);
             long lastIndex = byIndex ? getLastIndex() : getAppliedIndex();
             callback.accept(
@@ -391,6 +405,13 @@ final class StoredLog implements GroupLog {
   private void readFromSegment(
       ReadTarget target, int maxBytes, Consumer<@Nullable EntryRange> callback) {
     LogSegment segment = findSegment(target);
+    boolean byIndex = target.kind() == ReadTarget.Kind.INDEX;
+    List<LogEntry> replacements =
+        byIndex ? segment.getReplacementEntries(target.value()) : List.of();
+    if (!replacements.isEmpty()) {
+      callback.accept(new EntryRange(target.value(), replacements));
+      return;
+    }
     segmentStore.readEntries(
         segment.getWrittenInfo(),
         target,
@@ -399,6 +420,11 @@ final class StoredLog implements GroupLog {
         corruptRange ->
             loop.execute(
                 () -> {
+                  if (!byIndex && corruptRange.firstIndex <= baseIndex) {
+                    // The scan began in a replaced prefix.
+                    readEntries(baseIndex + 1, maxBytes, callback);
+                    return;
+                  }
                   if (owner != null && !segment.isDeleted()) {
                     owner.onCorruption(corruptRange.firstIndex, corruptRange.lastIndex);
                   }
@@ -429,9 +455,17 @@ final class StoredLog implements GroupLog {
       return;
     }
     Consumer<@Nullable Snapshot> onRead =
-        head -> loop.execute(() -> callback.accept(segment.isDeleted() ? null : head));
-    if (segment.getUnwrittenHead() != null) {
-      onRead.accept(segment.getUnwrittenHead());
+        head ->
+            loop.execute(
+                () -> {
+                  boolean isCurrent = !segment.isDeleted() && segment.getBaseIndex() == baseIndex;
+                  if (head == null && isCurrent && baseIndex == getBaseIndex() && owner != null) {
+                    owner.onCorruption(baseIndex, baseIndex);
+                  }
+                  callback.accept(isCurrent ? head : null);
+                });
+    if (segment.getCachedHead() != null) {
+      onRead.accept(segment.getCachedHead());
     } else {
       segmentStore.readHead(segment.getWrittenInfo(), onRead);
     }

@@ -1,7 +1,6 @@
 package io.verdict.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
@@ -70,13 +69,16 @@ class FullDiskBufferTest {
   }
 
   @Test
-  void failsInsteadOfExhaustingTheHeap() throws IOException {
+  void countsDeferredWritesUntilARetryStoresThem() throws IOException {
+    int entryCount = ShardStore.MAX_PENDING_WRITES + 1;
     failureCount.set(Integer.MAX_VALUE);
-    buffer.putEntries(
-        1, createEntries(IntStream.range(0, FullDiskBuffer.MAX_BUFFERED_ENTRIES).toArray()));
+    buffer.putEntries(1, createEntries(IntStream.range(0, entryCount).toArray()));
+    assertThat(buffer.retryDeferredWrites()).isEqualTo(entryCount);
 
-    assertThatThrownBy(() -> buffer.putEntries(2, createEntries(0)))
-        .isInstanceOf(DiskFullException.class);
+    failureCount.set(0);
+
+    assertThat(buffer.retryDeferredWrites()).isZero();
+    assertThat(buffer.scanEntries(1, new byte[0], Integer.MAX_VALUE)).hasSize(entryCount);
   }
 
   private void assertAllEntries() throws IOException {

@@ -1,14 +1,18 @@
 package io.verdict.testkit.cluster;
 
+import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class DiskDamage {
   /** Covers a position report and the saving of the witness file. */
   private static final Duration WITNESS_DELAY = Duration.ofMillis(1_500);
+
+  private static final String SEGMENT_MAGIC = "VSEG";
 
   private final RunContext context;
   private final SimulatedCluster cluster;
@@ -81,11 +87,13 @@ final class DiskDamage {
     restartWithWitnesses(node, () -> node.restoreBackup(restoredBackup));
   }
 
-  /** Inverts a byte of a random file. All other faults must have ended. */
+  /** Inverts a byte of a random file, or of segment heads. All other faults must have ended. */
   void corruptDisk(SimulatedNode node) {
     corruptNode = node;
     node.expectHalt("old copy");
-    if (context.random.nextBoolean()) {
+    if (context.drawEvent(0.2)) {
+      corruptOldestHeads(node);
+    } else if (context.random.nextBoolean()) {
       corruptFile(node, "segments/");
     } else {
       restartWithWitnesses(
@@ -95,6 +103,43 @@ final class DiskDamage {
             corruptFile(node, context.drawElement(List.of("", "wal/", "checkpoint/")));
           });
     }
+  }
+
+  /** Damages both copies of the head of each group's oldest segment. */
+  void corruptOldestHeads(SimulatedNode node) {
+    for (int groupId : cluster.getGroupIds()) {
+      String path = findOldestSegment(node, groupId);
+      if (path == null) {
+        continue;
+      }
+      ByteBuffer contents;
+      try (Disk.File file = node.disk.openFile(path)) {
+        contents = ByteBuffer.allocate((int) file.getSize());
+        file.read(contents, 0);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      context.writeTrace("corrupt both heads of %s on %s", path, node);
+      String text = new String(contents.array(), StandardCharsets.ISO_8859_1);
+      Pattern.compile(SEGMENT_MAGIC)
+          .matcher(text)
+          .results()
+          .limit(2)
+          .forEach(match -> node.disk.corruptByte(path, match.start()));
+    }
+  }
+
+  /** Returns the path of the oldest segment that the running {@code node} retains, or null. */
+  static @Nullable String findOldestSegment(SimulatedNode node, int groupId) {
+    Replica replica = node.findReplica(groupId);
+    if (replica == null) {
+      return null;
+    }
+    String prefix = "segments/%d-%d-".formatted(groupId, replica.getLog().getBaseIndex());
+    return node.disk.listFiles().stream()
+        .filter(p -> p.startsWith(prefix))
+        .findFirst()
+        .orElse(null);
   }
 
   private void corruptFile(SimulatedNode node, String prefix) {

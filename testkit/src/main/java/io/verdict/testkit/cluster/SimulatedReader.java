@@ -130,16 +130,6 @@ final class SimulatedReader {
         .execute(() -> partition.getReader().readBatches(cursor.offset, maxBytes, onResult));
   }
 
-  /** A corrupt range cannot be repaired once it has expired on the other replicas. */
-  private long findHighestLogStartOffset(int groupId) {
-    long offset = 0;
-    for (SimulatedNode node : cluster.brokers) {
-      Partition partition = node.findPartition(groupId);
-      offset = Math.max(offset, partition == null ? 0 : partition.getLogStartOffset());
-    }
-    return offset;
-  }
-
   /** Returns the next offset to read. */
   private long deliverRecords(
       int topicIndex, int partitionIndex, Partition partition, Cursor cursor, ReadResult result) {
@@ -149,7 +139,9 @@ final class SimulatedReader {
           "read of group %d at offset %d: %s",
           partition.getGroupId(), cursor.offset, result.status());
       // Skipping records of a permanent topic makes the history check report their loss.
-      return Math.max(cursor.offset, findHighestLogStartOffset(partition.getGroupId()));
+      return result.status() == ReadResult.Status.OFFSET_OUT_OF_RANGE
+          ? Math.max(cursor.offset, partition.getLogStartOffset())
+          : cursor.offset;
     }
     for (ByteBuffer batch : result.batches()) {
       for (var record : MemoryRecords.readableRecords(batch.duplicate()).records()) {

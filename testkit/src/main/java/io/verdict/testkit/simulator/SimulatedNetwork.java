@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -74,10 +73,6 @@ public final class SimulatedNetwork {
     blockedLinks.add(new Link(sourceHost, targetHost));
   }
 
-  public void unblockLink(String sourceHost, String targetHost) {
-    blockedLinks.remove(new Link(sourceHost, targetHost));
-  }
-
   /** Blocks both directions between the two groups. Other hosts still reach both. */
   public void partitionHosts(Collection<String> firstHosts, Collection<String> secondHosts) {
     for (String firstHost : firstHosts) {
@@ -111,12 +106,6 @@ public final class SimulatedNetwork {
         connection ->
             connection.getLocalHost().equals(host)
                 && connection.getRemoteHost().equals(remoteHost));
-  }
-
-  public void resetRandomConnection() {
-    if (!connections.isEmpty()) {
-      List.copyOf(connections).get(simulator.getRandom().nextInt(connections.size())).reset();
-    }
   }
 
   Closeable addListener(

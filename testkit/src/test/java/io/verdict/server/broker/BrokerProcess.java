@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerProcess {
   private final BrokerFixture fixture;
   private final int nodeId;
-  private final SimulatedDisk disk;
+  final SimulatedDisk disk;
   private long incarnationId;
   private @Nullable Incarnation incarnation;
 

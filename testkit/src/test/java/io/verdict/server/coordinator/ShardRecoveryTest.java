@@ -15,6 +15,7 @@ import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
+import io.verdict.server.raft.Replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,23 @@ class ShardRecoveryTest extends CoordinatorFixture {
         .containsExactly(new PushOutcome(GroupIds.FIRST_PARTITION, id, false));
   }
 
+  @Test
+  void powerLossRightAfterTheNewMembershipCommitsKeepsTheFence() {
+    String transactionalId = findTransactionalId("checkout", LAGGING_SHARD);
+    OpenProducerResponse zombie = openProducer(transactionalId);
+    delayLaggingShard();
+    openProducer(transactionalId);
+    requestRecoveryFromFirstHost();
+
+    Replica survivor = cluster.hosts.get(0).getReplica(LAGGING_SHARD);
+    simulator.runUntil(() -> survivor.getVoters().size() == 1, Duration.ofSeconds(10));
+    cluster.restartAllAfterPowerLoss();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(commitTransaction(createId(zombie, LAGGING_SHARD, 0), null).abortReason())
+        .isEqualTo(AbortReason.FENCED);
+  }
+
   private void assertCommitsOnEveryShard(OpenProducerResponse owner) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       assertThat(commitTransaction(createId(owner, shard, 0), null))
@@ -107,6 +125,11 @@ class ShardRecoveryTest extends CoordinatorFixture {
   }
 
   private void recoverFromFirstHost() {
+    requestRecoveryFromFirstHost();
+    simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  private void requestRecoveryFromFirstHost() {
     simulator.runFor(Duration.ofMillis(500));
     cluster.hosts.forEach(host -> host.process.losePower());
     simulator.getNetwork().setInterceptor((source, target, message) -> 0);
@@ -118,7 +141,6 @@ class ShardRecoveryTest extends CoordinatorFixture {
       directoryIds.put(host.controller.nodeId(), host.process.getIdentity().directoryId());
     }
     cluster.sendMessages(client, cluster.hosts.get(0), 0, new RecoverGroups(1, directoryIds, true));
-    simulator.runFor(Duration.ofSeconds(10));
   }
 
   private static String findTransactionalId(String prefix, int homeShard) {

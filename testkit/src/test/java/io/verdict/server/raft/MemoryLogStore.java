@@ -259,6 +259,11 @@ final class MemoryLogStore implements LogStore {
     }
 
     @Override
+    public void replacePrefix(Snapshot head, List<LogEntry> entries) {
+      throw new AssertionError("Every corrupt range of these tests is repairable");
+    }
+
+    @Override
     public long getBaseIndex() {
       return stored.heads.get(0).index();
     }

@@ -9,8 +9,11 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.server.node.NodeLoop;
+import io.verdict.server.raft.LogReader;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
@@ -218,6 +221,55 @@ class FailureScenarioTest {
       paths.forEach(path -> node.disk.corruptByte(path, 20));
     }
 
+    scenario.checkPromises();
+  }
+
+  @Test
+  void controllersThatStopTogetherHandOverToTheOthers() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    scenario.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> stoppingNodes = scenario.cluster.controllers.subList(0, 2);
+    long electionCount = scenario.getElectionCount();
+
+    for (SimulatedNode node : stoppingNodes) {
+      for (NodeLoop nodeLoop : node.getLoops()) {
+        EventLoop loop = nodeLoop.context().loop();
+        loop.execute(() -> loop.scheduleRepeating(50_000_000, nodeLoop.raft()::prepareShutdown));
+      }
+    }
+    scenario.runFor(Duration.ofMillis(500));
+
+    for (int groupId = 0; groupId <= scenario.cluster.plan.shardCount(); groupId++) {
+      assertThat(scenario.cluster.findLeader(groupId)).isNotNull().isNotIn(stoppingNodes);
+    }
+    // The stopping nodes are the preferred leaders of three groups.
+    assertThat(scenario.getElectionCount() - electionCount).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void shardLeaderWithACorruptOldestHeadRebuildsAWipedReplica() {
+    Scenario scenario = Scenario.startClusterWithTinyStorage();
+    SimulatedProducer producer = scenario.openProducer();
+    int groupId = GroupIds.getShardGroupId(0);
+    SimulatedNode leader = scenario.cluster.findLeader(groupId);
+    LogReader log = leader.findReplica(groupId).getLog();
+    while (log.getSegments().size() < 2) {
+      scenario.commitTransaction(producer);
+    }
+    leader
+        .findLoop(groupId)
+        .context()
+        .loop()
+        .execute(() -> log.deleteSegmentsThrough(Long.MAX_VALUE));
+    scenario.runFor(Duration.ofSeconds(10));
+    long baseIndex = log.getBaseIndex();
+    new DiskDamage(scenario.context, scenario.cluster).corruptOldestHeads(leader);
+
+    scenario.cluster.nodes.get((leader.getNodeId() + 1) % 3).eraseDisk();
+    scenario.cluster.startNodes();
+
+    scenario.waitUntilReplicated();
+    assertThat(log.getBaseIndex()).isGreaterThan(baseIndex);
     scenario.checkPromises();
   }
 

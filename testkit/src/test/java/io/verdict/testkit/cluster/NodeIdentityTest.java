@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.NodeMessage.StartupAnswer;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +53,50 @@ class NodeIdentityTest {
 
     founder.eraseDisk();
     founder.startProcess();
+    scenario.network.healLinks();
+
+    scenario.waitUntilReplicated();
+    scenario.checkPromises();
+  }
+
+  /** With 3 controllers, the lost founder and the late one would even count as a majority. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void delayedAnswerOfAFounderThatLostItsDiskIsNotStored(int controllerCount) {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(controllerCount, 3, 1));
+    AtomicBoolean isFoundingSent = new AtomicBoolean();
+    scenario.simulation.setInterceptor(
+        (sourceHost, targetHost, message) -> {
+          if (!(message instanceof StartupAnswer answer) || answer.founding() == null) {
+            return 0;
+          }
+          if (!targetHost.equals("node1")) {
+            return SimulatedNetwork.Interceptor.DROP;
+          }
+          isFoundingSent.set(true);
+          return Duration.ofSeconds(1).toNanos();
+        });
+    scenario.waitUntil(Duration.ofSeconds(5), isFoundingSent::get);
+    scenario.runFor(Duration.ofMillis(10));
+
+    scenario.cluster.controllers.get(0).eraseDisk();
+    scenario.simulation.setInterceptor((sourceHost, targetHost, message) -> 0);
+    scenario.cluster.startNodes();
+
+    scenario.waitUntilReplicated();
+    scenario.checkPromises();
+  }
+
+  @Test
+  void controllerThatIsStoringAFoundingPreventsASecondOne() {
+    Scenario scenario = new Scenario(ClusterPlan.createDefault(3, 3, 1));
+    scenario.runFor(Duration.ofMillis(50));
+    scenario.network.partitionHosts(List.of("node0"), List.of("node2"));
+    scenario.cluster.controllers.get(1).disk.stallFor(Duration.ofSeconds(3));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    scenario.cluster.controllers.get(0).eraseDisk();
+    scenario.cluster.startNodes();
     scenario.network.healLinks();
 
     scenario.waitUntilReplicated();
@@ -148,6 +195,8 @@ class NodeIdentityTest {
       nodeC.restoreBackup(backup);
     }
     nodeC.startProcess();
+    // Drops the appends that the isolation has held back, which would let B catch up.
+    scenario.network.resetConnections(nodeB.getHost());
     scenario.network.healLinks();
     var outcome = scenario.resolveHandle(committed);
     scenario.runFor(Duration.ofSeconds(15));
