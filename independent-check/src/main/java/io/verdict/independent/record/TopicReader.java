@@ -52,6 +52,8 @@ record TopicReader(String bootstrapServers, Run run, Reader reader, HistoryFile 
     // Without a reset policy, a truncated log is an exception instead of a silent seek.
     Map<String, String> properties =
         Map.of(
+            "client.id",
+            "reader-" + reader,
             "auto.offset.reset",
             "none",
             "isolation.level",
