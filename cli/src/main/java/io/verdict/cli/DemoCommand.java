@@ -64,7 +64,7 @@ final class DemoCommand implements Callable<Integer> {
       int shardLeaderId = admin.describeCluster().shardLeaders().get(0).nodeId();
       killAndRestart(cluster.getNode(shardLeaderId), "the leader of coordinator shard 0");
       Thread.sleep(STEP_INTERVAL.toMillis());
-      TopicDescription topic = admin.describeTopic("orders");
+      TopicDescription topic = admin.describeTopic(Workload.TOPIC_NAME_PREFIX + "orders");
       int brokerId = topic.partitions().get(0).leaderId();
       killAndRestart(cluster.getNode(brokerId), "the broker that leads orders partition 0");
     }

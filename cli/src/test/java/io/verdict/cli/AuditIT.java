@@ -46,7 +46,7 @@ class AuditIT {
                   >= 3 * load.check().deliveryCount());
 
       fixture.getNode(6).killProcess();
-      JsonNode report = runAudit(fixture, ExitCode.UNKNOWN, "--topic", "orders");
+      JsonNode report = runAudit(fixture, ExitCode.UNKNOWN, "--topic", "bench-orders");
       assertThat(report.get("replica_count").asInt())
           .isEqualTo(2 * FaultFixture.PARTITIONS_PER_TOPIC);
       assertThat(report.get("unread_replicas"))

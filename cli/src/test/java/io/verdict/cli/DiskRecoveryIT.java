@@ -186,7 +186,7 @@ class DiskRecoveryIT {
   private void waitForRetention() throws IOException, InterruptedException {
     List<TopicPartition> partitions =
         IntStream.range(0, FaultFixture.PARTITIONS_PER_TOPIC)
-            .mapToObj(partition -> new TopicPartition("orders", partition))
+            .mapToObj(partition -> new TopicPartition("bench-orders", partition))
             .toList();
     try (var consumer =
         new KafkaConsumer<>(

@@ -87,7 +87,12 @@ record FaultFixture(TestCluster cluster) implements AutoCloseable {
     long recordCount = 0;
     for (String topic : TOPICS) {
       TestCluster.CommandResult result =
-          cluster.runClientCommand("consume", topic, "--from-beginning", "--exit-at-end", "--json");
+          cluster.runClientCommand(
+              "consume",
+              Workload.TOPIC_NAME_PREFIX + topic,
+              "--from-beginning",
+              "--exit-at-end",
+              "--json");
       assertThat(result.exitCode()).as(result.error()).isZero();
       recordCount += result.output().lines().count();
     }

@@ -93,7 +93,7 @@ class FaultProfilesIT {
                 "duplicate.percent", "5",
                 "lookup.percent", "5",
                 "fault.drop", "drop-responses target=all percent=1",
-                "fault.pause", "pause target=shard-leader:0,partition-leader:stock:0 for=3s",
+                "fault.pause", "pause target=shard-leader:0,partition-leader:bench-stock:0 for=3s",
                 "fault.isolate", "partition target=metadata-leader for=3s at=5s",
                 "fault.one-way", "partition target=random-broker direction=out for=3s at=10s"));
 

@@ -36,6 +36,9 @@ public record Workload(
   /** Starts the keys that configure every client, such as its credentials. */
   public static final String CLIENT_PROPERTY_PREFIX = "client.property.";
 
+  /** Keeps the load, and its short retention, away from an application's topics. */
+  public static final String TOPIC_NAME_PREFIX = "bench-";
+
   private static final int MAX_EXTENDS_DEPTH = 16;
 
   /** What each checkout writes to one topic. */
@@ -216,7 +219,7 @@ public record Workload(
 
   private static List<String> parseTopicNames(String text) {
     List<String> names = Settings.splitList(text, ",");
-    if (!names.stream().allMatch(name -> name.matches("[\\w.-]{1,249}"))
+    if (!names.stream().allMatch(name -> name.matches("[\\w.-]{1,243}"))
         || names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
             < names.size()) {
       throw new IllegalArgumentException("expected distinct topic names, separated by commas");
@@ -227,7 +230,7 @@ public record Workload(
   private static Topic takeTopic(Settings settings, String name) {
     String prefix = "topic." + name + ".";
     return new Topic(
-        name,
+        TOPIC_NAME_PREFIX + name,
         settings.takeInt(prefix + "partitions", 1, 1, 100_000),
         settings.takeValue(prefix + "records", "1", text -> Range.parse(text, 0, 10_000)),
         settings.takeValue(

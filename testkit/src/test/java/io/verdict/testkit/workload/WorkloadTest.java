@@ -46,7 +46,7 @@ class WorkloadTest {
 
     Workload workload = Workload.readFile(file, Map.of(" Producers ", " 3"));
 
-    assertThat(workload.topics().get(0).name()).isEqualTo("Orders");
+    assertThat(workload.topics().get(0).name()).isEqualTo("bench-Orders");
     assertThat(workload.topics().get(0).partitionCount()).isEqualTo(7);
     assertThat(workload.duration()).isEqualTo(Duration.ofSeconds(90));
     assertThat(workload.checkouts().isKeyed()).isFalse();
