@@ -123,12 +123,11 @@ final class ProducerSession implements ClusterView.Listener {
   }
 
   private void reportQuorums() {
-    long nowNanos = loop.getMonotonicNanos();
     boolean ready = hasEpoch && cluster.getMetadata().getVersion() > 0;
     for (int shard = 0; shard < shardCount; shard++) {
       int groupId = GroupIds.getShardGroupId(shard);
       registry.reportShard(
-          shard, nowNanos + cluster.getRemainingQuorumNanos(groupId), cluster.isDiskFull(groupId));
+          shard, cluster.getQuorumExpiryNanos(groupId), cluster.isDiskFull(groupId));
       ready &= cluster.hasQuorum(groupId);
     }
     if (ready) {

@@ -1,7 +1,7 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
@@ -37,7 +37,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   private static final int MAX_REMEMBERED_MISSING_PARTITIONS = 1_000;
 
   private final EventLoop loop;
-  private final ClusterView view;
+  private final ClusterClient view;
   private final TransactionRegistry registry;
   private final EpochKeeper epochKeeper;
   private final RecordPartitioner partitioner;
@@ -70,7 +70,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   TransactionDriver(
       EventLoop loop,
-      ClusterView view,
+      ClusterClient view,
       ClientConfig config,
       BatchEncoder encoder,
       TransactionRegistry registry,
@@ -113,6 +113,9 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     Decision decision = status.decision();
     if (decision != null) {
       registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
+      if (decision.isCommitted()) {
+        view.recordCommit(request.groupId, transaction.progress.commitRequestNanos);
+      }
       applyDecision(transaction, decision);
     } else if (status.error() == ErrorCode.DISK_FULL && !transaction.progress.abortSent) {
       // A full shard still decides aborts. An earlier copy of the commit request may have won.
@@ -339,8 +342,10 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     progress.writes.clear();
     transaction.releaseMemory(progress.pendingBytes);
     progress.pendingBytes = 0;
-    checkDeadlines(transaction, loop.getMonotonicNanos());
+    long nowNanos = loop.getMonotonicNanos();
+    checkDeadlines(transaction, nowNanos);
     if (progress.commitRequested && transaction.markCommitSent()) {
+      progress.commitRequestNanos = nowNanos;
       commitRouter.sendCommit(transaction);
     }
     completeFlushes(transaction);

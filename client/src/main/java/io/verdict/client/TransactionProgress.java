@@ -30,6 +30,9 @@ final class TransactionProgress {
 
   long firstWriteNanos = Long.MAX_VALUE;
 
+  /** When the commit request was first sent. */
+  long commitRequestNanos;
+
   /** Whether the last records have been written, so the commit follows their acknowledgements. */
   boolean commitRequested;
 

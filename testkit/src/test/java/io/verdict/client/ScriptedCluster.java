@@ -159,6 +159,9 @@ final class ScriptedCluster implements ConnectionHandler {
     } else if (message instanceof ControllerMessage.Subscribe) {
       subscribers.add(connection);
       sendUpdates();
+    } else if (message instanceof ControllerMessage.Poll poll) {
+      connection.send(new ControllerMessage.PollResponse(poll.requestNanos(), 0));
+      sendUpdates();
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {
       connection.send(openProducer(open));
     } else if (message instanceof BrokerMessage.Write write) {

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.ControllerMessage.Description;
 import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.ControllerMessage.PollResponse;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -57,6 +58,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     long term = -1;
     long quorumExpiryNanos;
     boolean diskFull;
+
+    /** The time at which this client first sent its latest commit request that succeeded. */
+    long commitNanos;
   }
 
   private final EventLoop loop;
@@ -88,7 +92,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     this.loop = loop;
     this.role = role;
     pool = new ConnectionPool(loop, handler, new PoolOwner(), role == Role.NODE);
-    subscriptions = new ControllerSubscriptions(loop, pool, metadata);
+    subscriptions = new ControllerSubscriptions(loop, pool, metadata, role == Role.CLIENT);
     adminRequests = new PendingAdminRequests(loop, this);
     bootstrapper =
         new Bootstrapper(
@@ -127,13 +131,17 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   @Override
   public int selectResolverId(int shardGroupId) {
     int leaderId = getLeaderId(shardGroupId);
-    return hasQuorum(shardGroupId) ? leaderId : subscriptions.drawResponsiveId(leaderId);
+    // Relayed commits also show the quorum of a leader that this client cannot reach.
+    boolean isReachable = role == Role.NODE || subscriptions.isResponsive(leaderId);
+    return hasQuorum(shardGroupId) && isReachable
+        ? leaderId
+        : subscriptions.drawResponsiveId(leaderId);
   }
 
   @Override
   public boolean hasQuorum(int groupId) {
     if (groupId >= 0 && groupId < electedLeaders.length) {
-      return loop.getActiveNanos() < electedLeaders[groupId].quorumExpiryNanos;
+      return getEvidenceClockNanos() < electedLeaders[groupId].quorumExpiryNanos;
     }
     PartitionMetadata partition = metadata.getPartition(groupId);
     if (partition == null) {
@@ -170,9 +178,19 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.add(listener);
   }
 
-  /** Returns how much longer {@link #hasQuorum} holds for a shard without a new announcement. */
-  public long getRemainingQuorumNanos(int shardGroupId) {
-    return electedLeaders[shardGroupId].quorumExpiryNanos - loop.getActiveNanos();
+  /** Returns the monotonic time until which a client's {@link #hasQuorum} holds for a shard. */
+  public long getQuorumExpiryNanos(int shardGroupId) {
+    return electedLeaders[shardGroupId].quorumExpiryNanos;
+  }
+
+  /**
+   * Records that a shard has committed a transaction, which shows that it had a quorum after the
+   * monotonic time {@code requestNanos}, at which this client first sent the commit request.
+   */
+  public void recordCommit(int shardGroupId, long requestNanos) {
+    ElectedLeader leader = electedLeaders[shardGroupId];
+    leader.commitNanos = Math.max(leader.commitNanos, requestNanos);
+    extendQuorum(leader, requestNanos);
   }
 
   /** Returns whether a shard's leader has announced that no majority has free disk space. */
@@ -203,16 +221,42 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     }
     if (role == Role.CLIENT && nowNanos - lastRefreshNanos > DESCRIPTION_REFRESH_NANOS) {
       lastRefreshNanos = nowNanos;
-      refreshDescription(nowNanos);
+      refreshDescription();
     }
     pool.checkConnections();
     subscriptions.subscribeToAll();
+    if (role == Role.CLIENT) {
+      subscriptions.pollControllers(this::getCommitNanos);
+    }
     subscriptions.checkSource();
     adminRequests.checkTimeouts();
   }
 
+  /**
+   * A client's evidence ages while it is paused, as the promise of fast refusal requires. A node
+   * discounts its own pauses, like those of its Raft timers.
+   */
+  private long getEvidenceClockNanos() {
+    return role == Role.CLIENT ? loop.getMonotonicNanos() : loop.getActiveNanos();
+  }
+
+  private static void extendQuorum(ElectedLeader leader, long confirmationNanos) {
+    leader.quorumExpiryNanos =
+        Math.max(leader.quorumExpiryNanos, confirmationNanos + QUORUM_EVIDENCE_NANOS);
+  }
+
+  /** Returns the oldest {@code commitNanos} of the shards that {@code nodeId} leads, or 0. */
+  private long getCommitNanos(int nodeId) {
+    return Arrays.stream(electedLeaders, GroupIds.getShardGroupId(0), electedLeaders.length)
+        .filter(leader -> leader.nodeId == nodeId)
+        .mapToLong(leader -> leader.commitNanos)
+        .min()
+        .orElse(0);
+  }
+
   /** A silent controller may have been replaced, and a missing leader may be a new controller. */
-  private void refreshDescription(long nowNanos) {
+  private void refreshDescription() {
+    long nowNanos = getEvidenceClockNanos();
     if (!subscriptions.areAllResponsive()
         || Arrays.stream(electedLeaders).anyMatch(leader -> nowNanos >= leader.quorumExpiryNanos)) {
       int nodeId = subscriptions.drawResponsiveId(NodeIdentity.NO_NODE);
@@ -244,14 +288,14 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private void onAnnouncement(int nodeId, Announcement announcement) {
     lastContactNanos = loop.getActiveNanos();
     subscriptions.onAnnouncement(nodeId, announcement.metadataVersion());
+    // The network may have held the announcement for any time, so its arrival proves nothing.
+    long creationNanos =
+        role == Role.CLIENT ? subscriptions.getAnsweredRequestNanos(nodeId) : lastContactNanos;
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
       if (leadership.term() >= leader.term) {
         leader.diskFull = leadership.diskFull();
-        leader.quorumExpiryNanos =
-            lastContactNanos
-                + QUORUM_EVIDENCE_NANOS
-                - MILLISECONDS.toNanos(leadership.quorumAgeMillis());
+        extendQuorum(leader, creationNanos - MILLISECONDS.toNanos(leadership.quorumAgeMillis()));
       }
       if (leadership.term() > leader.term) {
         leader.term = leadership.term();
@@ -348,6 +392,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     public boolean onMessage(int nodeId, Message message) {
       if (message instanceof Announcement announcement) {
         onAnnouncement(nodeId, announcement);
+      } else if (message instanceof PollResponse response) {
+        subscriptions.onPollResponse(nodeId, response);
       } else if (message instanceof MetadataUpdate update) {
         onMetadataUpdate(update);
       } else if (message instanceof AdminResponse response) {

@@ -39,7 +39,8 @@ public sealed interface ControllerMessage extends Message {
   record Subscribe(boolean followMetadata, long metadataVersion) implements ControllerMessage {}
 
   /**
-   * Sent periodically, and at once when the controller gains a leadership.
+   * Sent periodically or after each {@link Poll}, and at once when the controller gains a
+   * leadership.
    *
    * @param leaderships the elected groups that the sender leads
    */
@@ -117,6 +118,24 @@ public sealed interface ControllerMessage extends Message {
   /** Tells the metadata leader how many brokers' heartbeats reach the sending controller. */
   @Tag(12)
   record BrokerReachability(int brokerCount) implements ControllerMessage, NodeOnly {}
+
+  /**
+   * Asks a controller for a {@link PollResponse} and an {@link Announcement}, and ends the periodic
+   * announcements on this connection.
+   *
+   * @param requestNanos the sender's monotonic time
+   */
+  @Tag(13)
+  record Poll(long requestNanos) implements ControllerMessage {}
+
+  /**
+   * Answers {@link Poll}. Every later announcement on this connection was created after {@code
+   * requestNanos}.
+   *
+   * @param intervalMillis the minimum time between two polls of a subscriber
+   */
+  @Tag(14)
+  record PollResponse(long requestNanos, int intervalMillis) implements ControllerMessage {}
 
   /** Asks any node whose metadata has reached {@code minMetadataVersion} for the ACLs and users. */
   @Tag(20)

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.ControllerMessage.BrokerReachability;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
+import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
@@ -81,6 +82,7 @@ public final class Controller {
 
   private void registerHandlers(MessageDispatcher dispatcher) {
     dispatcher.register(Subscribe.class, publisher::onSubscribe);
+    dispatcher.register(Poll.class, publisher::onPoll);
     dispatcher.register(BrokerHeartbeat.class, liveness::onHeartbeat);
     dispatcher.register(AdminRequest.class, this::onAdminRequest);
     dispatcher.register(

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.ControllerMessage.Poll;
+import io.verdict.protocol.message.ControllerMessage.PollResponse;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
@@ -24,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** Sends a controller's subscribers its leaderships and its committed metadata. */
 final class MetadataPublisher {
   private static final long ANNOUNCEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Above this rate, subscribers are told to poll less often. */
+  private static final int MAX_POLLS_PER_SECOND = 6_500;
+
   private static final int MAX_DELTA_COUNT = 256;
   private static final int MAX_DELTA_BYTES = 4 << 20;
 
   private static final class Subscriber {
     boolean followsMetadata;
+    boolean isPolling;
     long metadataVersion;
     long nextAnnouncementNanos;
 
@@ -73,6 +80,17 @@ final class MetadataPublisher {
         authorizer.getPolicy().enforced() && connection.getPeer().node() == null;
     subscriber.nextAnnouncementNanos = 0;
     publishTo(connection, subscriber, loop.getMonotonicNanos());
+  }
+
+  void onPoll(Connection connection, Poll request) {
+    Subscriber subscriber = subscribers.get(connection);
+    if (subscriber != null) {
+      subscriber.isPolling = true;
+      subscriber.nextAnnouncementNanos = Long.MAX_VALUE;
+    }
+    int intervalMillis = subscribers.size() * 1_000 / MAX_POLLS_PER_SECOND;
+    connection.send(new PollResponse(request.requestNanos(), intervalMillis));
+    connection.send(createAnnouncement(loop.getMonotonicNanos()));
   }
 
   void onClose(Connection connection) {
@@ -129,8 +147,9 @@ final class MetadataPublisher {
   /** A subscriber that reads slowly is skipped, and later gets a snapshot if it fell far behind. */
   private void publishTo(Connection connection, Subscriber subscriber, long nowNanos) {
     if (nowNanos >= subscriber.nextAnnouncementNanos && connection.isWritable()) {
-      subscriber.nextAnnouncementNanos = nowNanos + ANNOUNCEMENT_INTERVAL_NANOS;
-      connection.send(new Announcement(image.getVersion(), leaderships));
+      subscriber.nextAnnouncementNanos =
+          subscriber.isPolling ? Long.MAX_VALUE : nowNanos + ANNOUNCEMENT_INTERVAL_NANOS;
+      connection.send(createAnnouncement(nowNanos));
     }
     while (subscriber.followsMetadata
         && subscriber.metadataVersion < image.getVersion()
@@ -149,6 +168,11 @@ final class MetadataPublisher {
       subscriber.needsSnapshot = false;
       subscriber.metadataVersion = update.version();
     }
+  }
+
+  /** The ages are computed now, because this process may have been paused since the last tick. */
+  private Announcement createAnnouncement(long nowNanos) {
+    return new Announcement(image.getVersion(), registry.getLeaderships(nowNanos));
   }
 
   private MetadataUpdate filterUpdate(MetadataUpdate update, String principal, boolean restricted) {

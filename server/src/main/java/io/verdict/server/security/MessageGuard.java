@@ -32,6 +32,7 @@ import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
 import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
@@ -81,7 +82,8 @@ public final class MessageGuard {
     this.authorizer = authorizer;
     this.metadata = metadata;
     // These reveal the nodes only; the publisher applies MetadataFilter to a subscription.
-    allowAuthenticated(GetDescription.class, Ping.class, Subscribe.class, GetNodeStatus.class);
+    allowAuthenticated(
+        GetDescription.class, Ping.class, Subscribe.class, Poll.class, GetNodeStatus.class);
     // The broker or shard checks these against the principal that opened the producer epoch.
     allowAuthenticated(
         ProducerPing.class,

@@ -35,6 +35,7 @@ class MessageGuardTest {
             "NodeStatus",
             "OpenProducerResponse",
             "OpenTransactionList",
+            "PollResponse",
             "Pong",
             "ProducerDescriptions",
             "ProtocolError",
