@@ -61,11 +61,52 @@ now read from leaders only. Test: `servesOnlyCommittedRecordsFromSegmentsWithCor
 A retransmitted write may be acknowledged with `UNKNOWN_OFFSET`, which the history's digest treated
 as an offset: `WRONG_OFFSET` in 20% of the seeds, and in any benchmark with failovers.
 
+## 6. A delayed answer of a lost founder put a controller in another cluster
+
+**Seen** once in 24,000 seeds (2011326 at 22758aa): one controller of five never served.
+
+**Wrong guess.** Reading the code suggested that it had stored the first founding before the founder
+lost its disk. Then it would have told the new founder, which would have adopted that founding.
+
+**Cause.** The message trace showed the first founder's answer, sent at 0.20 s, held back until after
+1.16 s, when the controller had told the wiped founder that it belonged to no cluster. It then stored
+the first founding, and the others the second. A controller that was still syncing the first founding
+gave the same wrong answer.
+
+| Option | Result |
+|---|---|
+| Let a controller that never served adopt the majority's founding | With 3 controllers the late one counts the lost founder and itself as a majority and does serve, so this misses a case. It also needs an exception to the handshake's cluster id check |
+| **Make "no cluster" a promise, as in Paxos** | chosen: no node ever changes its cluster |
+
+**Fix.** A controller discards its queries in flight when it first answers a run of the founder, and
+does not answer while it stores a founding. The first node to accept a lost founder's founding
+must have asked before the new founder started, so it either reports that founding or has discarded
+it. Tests: `delayedAnswerOfAFounderThatLostItsDiskIsNotStored` and
+`controllerThatIsStoringAFoundingPreventsASecondOne`.
+
+## 7. Corruption that no replica could repair in place
+
+**Seen** in seed 11195, and then hidden: the simulated reader skipped to the highest log start offset
+of any replica. A real consumer waited at a corrupt entry that the other replicas had expired. A
+corrupt head of the oldest segment kept its replica from sending snapshots and, after a restart, from
+knowing its log start offset.
+
+| Option | Why not |
+|---|---|
+| Delete the damaged segment, or export a later head | segments end at different indexes on each replica, so this gives up retained records |
+| Give up leadership | the preferred leader gets it back, and the damage stays |
+| Rebuild the replica as a new member | copies a whole partition for one byte, with a voter missing meanwhile |
+| Write a new first segment | needs a second way to write segments and their index points |
+| **Start the log at another replica's oldest snapshot, in memory** | chosen; the files do not change, and a restart repeats the repair |
+
+**Fix.** `PrefixDownload`. An earlier snapshot is advanced to this log's base with the source's entries.
+A later one may fall into the corrupt index interval, whose remaining entries are then fetched and
+kept too. The metadata log and the shards have no consumers, and move to a later snapshot of their
+own. The reader now skips only on `OFFSET_OUT_OF_RANGE`, and a new fault damages both copies of the
+oldest heads. Tests: `CorruptPrefixTest`, `shardLeaderWithACorruptOldestHeadRebuildsAWipedReplica`.
+
 ## Not fixed
 
-- **Corrupt entries that the other replicas have already expired** (seed 11195) cannot be repaired.
-  Reads of that range fail until retention removes it here too. The same holds for the head of the
-  oldest retained segment, which also keeps that replica from sending a snapshot meanwhile.
 - **Evidence dies with its witnesses' disks** (seed 6428). All three controllers had been replaced
   one by one; then two were restored from copies made before that. Nobody knew those directory ids,
   so the first copy joined as a new member. The second held evidence against the first, which set
@@ -77,11 +118,6 @@ as an offset: `WRONG_OFFSET` in 20% of the seeds, and in any benchmark with fail
 
 ## Open: 24,000 seeds from 2000000, at 22758aa
 
-- **A controller keeps a founding that no majority stored** (seed 2011326). The founder's disk was wiped
-  0.3 s after the first start, and one controller of five never served afterwards. By the code, it had stored the first
-  founding, the founder founded again with the others, and `StartupCheck` never lets a node change
-  its cluster. Erasing its directory, which holds no data, would let it join. A fix must let a controller that
-  has never served adopt the majority's founding, although the handshake rejects another cluster id.
 - **A producer admitted transactions 11 s into a quorum loss** (seed 2012347), from about 34.8 s, after
   repeated power losses, wipes and cuts of controllers. A held-back announcement is suspected; the cause is not isolated.
   An untested lead: since 2331850 any received message clears `ConnectionPool.Slot.hasUnansweredUse`, so a client never pings or

@@ -54,6 +54,10 @@ about 7,000 writes a second with concurrent flushes:
 The last step changed two things, so which of them caused the hang is unknown. This test needs a
 mount, so it is not in the suite; `FullDiskBufferTest` covers the buffer only.
 
+The buffer at first halted the node at 250,000 records, which resolutions can reach, since a full disk
+does not refuse them. Its records now count as the store's backlog, at which a follower refuses
+entries. Blocking the store's worker was simpler, but would also have blocked lookups of outcomes.
+
 ## Bugs found by reading the coordinator
 
 Each but the last had a failing test first. The second test stopped at the fenced commit, so the
@@ -69,8 +73,16 @@ blocked imports were found by reading only.
 | A node whose logs were deleted, but not its `identity` file, served with empty logs as the same voter until a witness answered. | Empty storage looked like a new one. | A recorded run without a checkpoint makes the directory suspect. |
 | A retransmitted write often had no offset in the commit result. | A partition remembers one offset per producer. | It also uses the offset of the open transaction, if that has one batch. |
 
-The request to log `RecoverShard` is in the survivors' memory. If all of them crash in the one fsync
-between the new membership and that record, it is lost.
+The request to log `RecoverShard` was at first a flag in the survivors' memory, and a power loss just
+after the new membership committed let a fenced producer commit again. The leader now appends the
+record before that membership, so no log holds one without the other.
+
+## Controllers that stop together
+
+Each handed its groups to its best follower, which could be the other one, until the 3 s limit. A
+stopping node now never campaigns. Named as a successor, it tells the other voters that there is none,
+so they elect at once. Reporting the shutdown in heartbeats was the alternative, but a heartbeat is up
+to 190 ms late, and the handover starts after 50 ms.
 
 ## Catching up by snapshot under load
 

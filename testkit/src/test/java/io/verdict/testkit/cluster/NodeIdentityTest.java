@@ -80,7 +80,14 @@ class NodeIdentityTest {
     scenario.runFor(Duration.ofMillis(10));
 
     scenario.cluster.controllers.get(0).eraseDisk();
-    scenario.simulation.setInterceptor((sourceHost, targetHost, message) -> 0);
+    // The first founding reaches node1 after the second one was made, and before that one does.
+    scenario.simulation.setInterceptor(
+        (sourceHost, targetHost, message) ->
+            targetHost.equals("node1")
+                    && message instanceof StartupAnswer answer
+                    && answer.founding() != null
+                ? Duration.ofSeconds(1).toNanos()
+                : 0);
     scenario.cluster.startNodes();
 
     scenario.waitUntilReplicated();
