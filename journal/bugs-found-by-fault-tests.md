@@ -23,3 +23,37 @@ wrong answer; each left a node or the cluster unable to recover by itself.
 - **Rebuilding a replica with a damaged head** was rejected: it discards acknowledged entries, and
   two replicas that do so at once lose data. If both copies of a head are lost, it is still not
   repaired. That replica then cannot serve the aborted ranges in it, or export it as a snapshot.
+
+## A consumer stalled on single partitions after an outage of every node
+
+This is finding 5 of [the independent check](independent-check.md), and probably finding 3.
+
+1. A Java consumer that can reach no node returns to its bootstrap addresses and forgets its topic
+   ids. Its positions still name the old leaders, so it opens fetch sessions there by topic name.
+2. When metadata arrives, a request that removes a partition from such a session must still use
+   names. It adds the broker's new partitions by name too, while the client files them under their ids.
+3. Later requests use ids. The client expects `FETCH_SESSION_TOPIC_ID_ERROR` and would then start a
+   new session, but Verdict accepted them.
+4. Records of a partition that was added by name went out without a topic id, and the client skipped
+   them without a log line. Its position did not change, so it never named the partition again.
+
+A partition escaped if the response of step 2 held records for it, which a disk read prevented. That
+explains the broker that read from disk, the stalls at the position of the power loss, and their end
+at a leader move or reconnection. The cause was found by comparing `FetchSession` with the client's
+`FetchSessionHandler`, which says in a comment that the broker handles the change.
+`KafkaFailoverIT` reproduces it with a stock consumer, and `FetchSessionTest` with that class alone.
+
+**Wrong guesses:** a lost wake-up, a disk read that always fails, and position validation. None was
+found. The memory budgets were suspected too, and could not explain why the same consumer received
+other partitions. But reading them showed five more ways to starve a partition, each of which now
+has a test in `FetchSessionTest`:
+
+| Defect | Fix |
+|---|---|
+| Lagging consumers could hold the node's whole response budget, and stop consumers that read from memory. | A session never takes more than it leaves free, so n busy ones get 1/(n+1) each. |
+| Clients that read no response, such as isolated ones, kept their share for 10 to 20 minutes. | Above 75% of the budget, such a connection is closed after 5 to 10 s. |
+| A watch that found no memory or failed to read waited for the next fetch, which `fetch.max.wait.ms` can delay by minutes. | It is retried after 100 ms, and a failed read is logged. |
+| A consumer that needs over 5 s per response loses its read-ahead. Its next fetch was answered from the cached partitions before any disk read finished, every time. | That fetch waits for the first disk reads. |
+| Its watches also restarted in a fixed order, so the first partitions always took the memory. | The least recently served partitions restart first. |
+
+Disk reads still share one queue. The response budget bounds it, to an eighth of the heap.

@@ -12,6 +12,8 @@ import org.apache.kafka.common.requests.FetchMetadata;
 
 /** Applies a Fetch request to its connection's session. */
 final class FetchHandler implements ApiHandler<FetchRequestData> {
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
+
   private final KafkaLoop loop;
 
   FetchHandler(KafkaLoop loop) {
@@ -23,7 +25,9 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
     FetchSession session = request.getConnection().getFetchSession();
     int epoch = data.sessionEpoch();
     boolean isFull = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
-    Errors error = isFull ? Errors.NONE : session.advanceEpoch(data.sessionId(), epoch);
+    boolean usesTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
+    Errors error =
+        isFull ? Errors.NONE : session.advanceEpoch(data.sessionId(), epoch, usesTopicIds);
     if (error != Errors.NONE) {
       request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
       return;
@@ -43,6 +47,7 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
           epoch == FetchMetadata.INITIAL_EPOCH
               ? loop.getEventLoop().getRandom().nextInt(1, Integer.MAX_VALUE)
               : FetchMetadata.INVALID_SESSION_ID,
+          usesTopicIds,
           keys);
     } else {
       for (ForgottenTopic topic : data.forgottenTopicsData()) {

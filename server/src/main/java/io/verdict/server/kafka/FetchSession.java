@@ -4,6 +4,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.PartitionWatch.Update;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,10 +36,14 @@ final class FetchSession {
   /** An error is reported at once, and then at this interval while it lasts. */
   private static final int ERROR_WAIT_MILLIS = 100;
 
+  /** No event reports free memory or a repaired segment, so suspended watches are retried. */
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** A session without a fetch for this long gives up its watches and buffered records. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final KafkaLoop loop;
+  private final Runnable closeIfUnwritable;
   private final EventLoop.Timer idleTimer;
 
   /** One per loop, so that a lagging consumer's partitions on one loop cannot starve the others. */
@@ -56,12 +61,16 @@ final class FetchSession {
 
   private int sessionId = FetchMetadata.INVALID_SESSION_ID;
   private int nextEpoch;
+  private boolean usesTopicIds;
+  private long responseCount;
   private long accessChangeCount;
   private long bufferedBytes;
   private int startingCount;
   private boolean hasNewError;
   private boolean hasRecentFetch;
+  private boolean isIdle;
   private boolean isCompletionScheduled;
+  private boolean isRetryScheduled;
   private @Nullable PendingFetch fetch;
 
   private static final class PendingFetch {
@@ -81,31 +90,39 @@ final class FetchSession {
     }
   }
 
-  FetchSession(KafkaLoop loop) {
+  /** {@code closeIfUnwritable} closes the connection if its client has not read a response. */
+  FetchSession(KafkaLoop loop, Runnable closeIfUnwritable) {
     this.loop = loop;
+    this.closeIfUnwritable = closeIfUnwritable;
     int loopCount = loop.getContext().loopCount();
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
-      budgets.add(new MemoryBudget(MAX_BUFFERED_BYTES / loopCount, loop.node.responseBudget));
+      budgets.add(
+          MemoryBudget.createFairShare(MAX_BUFFERED_BYTES / loopCount, loop.node.responseBudget));
     }
     idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_NANOS, this::stopIfIdle);
     loop.failureNotifier.addSession(this);
   }
 
-  /** Checks the session id and epoch of an incremental fetch. */
-  Errors advanceEpoch(int requestedId, int epoch) {
+  /** Checks that an incremental fetch continues the session. After an error, a full one follows. */
+  Errors advanceEpoch(int requestedId, int epoch, boolean hasTopicIds) {
     if (sessionId == FetchMetadata.INVALID_SESSION_ID || requestedId != sessionId) {
       return Errors.FETCH_SESSION_ID_NOT_FOUND;
     }
     if (epoch != nextEpoch) {
       return Errors.INVALID_FETCH_SESSION_EPOCH;
     }
+    if (hasTopicIds != usesTopicIds) {
+      // The client would discard the records of every partition that it named in the other way.
+      return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
+    }
     nextEpoch = FetchMetadata.nextEpoch(epoch);
     return Errors.NONE;
   }
 
   /** Starts over for a full fetch, which names all its partitions in {@code keys}. */
-  void resetSession(int newSessionId, Set<PartitionKey> keys) {
+  void resetSession(int newSessionId, boolean hasTopicIds, Set<PartitionKey> keys) {
     sessionId = newSessionId;
+    usesTopicIds = hasTopicIds;
     nextEpoch = FetchMetadata.nextEpoch(FetchMetadata.INITIAL_EPOCH);
     if (keys.size() < partitions.size()) {
       partitions.keySet().stream()
@@ -156,6 +173,7 @@ final class FetchSession {
       }
     }
     unverifiedPartitions.clear();
+    isIdle = false;
     resumeWatches();
     completeFetchIfReady();
     if (fetch == started && !started.isExpired) {
@@ -220,12 +238,15 @@ final class FetchSession {
             partition.fetchOffset,
             partition.expectedLeaderEpoch,
             loop.getContext().loopIndex(),
+            // Otherwise a slow client would get only the cached partitions, in every response.
+            /* awaitsFirstRead= */ isIdle,
             new MemoryBudget(partition.maxBytes, budgets.get(loopIndex)),
             (source, update) -> receiveUpdate(partition, source, update));
     partition.watch = watch;
     partition.error = Errors.NONE;
     partition.isStarting = true;
     startingCount++;
+    readyPartitions.add(partition);
     loop.postTask(loopIndex, owner -> owner.watcher.startWatch(watch));
   }
 
@@ -261,6 +282,21 @@ final class FetchSession {
     suspendedPartitions.clear();
   }
 
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.getEventLoop()
+          .schedule(
+              RETRY_NANOS,
+              () -> {
+                isRetryScheduled = false;
+                if (fetch != null) {
+                  resumeWatches();
+                }
+              });
+    }
+  }
+
   private void receiveUpdate(SessionPartition partition, PartitionWatch source, Update update) {
     if (source != partition.watch) {
       source.budget.releaseBytes(update.sizeBytes());
@@ -276,6 +312,7 @@ final class FetchSession {
     }
     if (update.isSuspended()) {
       suspendedPartitions.add(partition);
+      scheduleRetry();
     }
     if (fetch != null && !isCompletionScheduled) {
       isCompletionScheduled = true;
@@ -320,6 +357,7 @@ final class FetchSession {
     List<SessionPartition> partlySent = new ArrayList<>();
     readyPartitions.clear();
     hasNewError = false;
+    responseCount++;
     int sizeBytes = 0;
     for (SessionPartition partition : candidates) {
       if (partition.needsMetadataRefresh) {
@@ -338,6 +376,9 @@ final class FetchSession {
       hasNewError |= error != partition.error;
       if (!isDelayed || pending.isFull) {
         response.addPartition(partition, records, error);
+      }
+      if (hasRecords) {
+        partition.lastResponseNumber = responseCount;
       }
       if (hasRecords || partition.error != Errors.NONE) {
         unverifiedPartitions.add(partition);
@@ -363,8 +404,19 @@ final class FetchSession {
 
   private void stopIfIdle() {
     if (fetch == null && !hasRecentFetch) {
-      partitions.values().forEach(this::stopWatch);
-      unverifiedPartitions.addAll(partitions.values());
+      if (!isIdle) {
+        isIdle = true;
+        partitions.values().forEach(this::stopWatch);
+        // The watches that restart first get the memory, so the least recently served go first.
+        unverifiedPartitions.clear();
+        partitions.values().stream()
+            .sorted(Comparator.comparingLong(partition -> partition.lastResponseNumber))
+            .forEachOrdered(unverifiedPartitions::add);
+      }
+      if (loop.node.responseBudget.isNearlyExhausted()) {
+        // Unread responses would keep their memory from the other consumers for minutes.
+        closeIfUnwritable.run();
+      }
     }
     hasRecentFetch = false;
   }

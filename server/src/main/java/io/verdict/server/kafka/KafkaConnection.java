@@ -145,7 +145,7 @@ public final class KafkaConnection {
   /** A connection has one session, so sessions need no limit or eviction of their own. */
   FetchSession getFetchSession() {
     if (fetchSession == null) {
-      fetchSession = new FetchSession(loop);
+      fetchSession = new FetchSession(loop, this::closeIfUnwritable);
     }
     return fetchSession;
   }
@@ -248,6 +248,16 @@ public final class KafkaConnection {
       if (response != null && !isClosed) {
         transport.sendResponse(response);
       }
+    }
+  }
+
+  private void closeIfUnwritable() {
+    if (!transport.isWritable()) {
+      REFUSALS.logEvent(
+          () ->
+              "Closing the Kafka connection from %s, which reads no response while memory is low"
+                  .formatted(getClientHost()));
+      close();
     }
   }
 

@@ -14,6 +14,9 @@ final class PartitionWatch {
   final int expectedLeaderEpoch;
   final int sessionLoopIndex;
 
+  /** Whether the first update waits for a disk read, instead of reporting the state at once. */
+  final boolean awaitsFirstRead;
+
   /** Holds the records of each update until the session has sent or dropped them. */
   final MemoryBudget budget;
 
@@ -57,12 +60,14 @@ final class PartitionWatch {
       long offset,
       int expectedLeaderEpoch,
       int sessionLoopIndex,
+      boolean awaitsFirstRead,
       MemoryBudget budget,
       BiConsumer<PartitionWatch, Update> listener) {
     this.groupId = groupId;
     this.nextOffset = offset;
     this.expectedLeaderEpoch = expectedLeaderEpoch;
     this.sessionLoopIndex = sessionLoopIndex;
+    this.awaitsFirstRead = awaitsFirstRead;
     this.budget = budget;
     this.listener = listener;
   }

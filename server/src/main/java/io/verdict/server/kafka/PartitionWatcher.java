@@ -1,5 +1,6 @@
 package io.verdict.server.kafka;
 
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
@@ -23,6 +24,8 @@ final class PartitionWatcher {
   /** No aborted transactions are listed, so a commit marker changes no client's state. */
   private static final EndTransactionMarker GAP_MARKER =
       new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+
+  private static final ThrottledLog READ_FAILURES = new ThrottledLog(PartitionWatcher.class);
 
   private final KafkaLoop loop;
   private final Int2ObjectHashMap<Set<PartitionWatch>> watchesByGroup = new Int2ObjectHashMap<>();
@@ -86,7 +89,7 @@ final class PartitionWatcher {
       while (!watch.isBlocked && watch.nextOffset < partition.getLastStableOffset()) {
         readRecords(watch, partition);
       }
-      if (watch.needsUpdate) {
+      if (watch.needsUpdate && !(watch.isBlocked && watch.awaitsFirstRead)) {
         sendRecords(watch, partition, List.of(), 0, /* isSuspended= */ false);
       }
     }
@@ -143,6 +146,12 @@ final class PartitionWatcher {
 
   private void completeRead(PartitionWatch watch, Partition partition, ReadResult result) {
     if (result.status() != ReadResult.Status.OK) {
+      if (result.status() == ReadResult.Status.UNAVAILABLE && !partition.isDeleted()) {
+        READ_FAILURES.logEvent(
+            () ->
+                "Cannot read records for a consumer; retrying: groupId=%d, offset=%d"
+                    .formatted(watch.groupId, watch.nextOffset));
+      }
       suspendWatch(watch, partition);
       return;
     }

@@ -31,6 +31,9 @@ final class SessionPartition {
 
   boolean needsMetadataRefresh;
 
+  /** The number of the last response that contained its records. */
+  long lastResponseNumber;
+
   // The partition's latest state.
   Errors error = Errors.NONE;
   long logStartOffset = -1;
