@@ -63,3 +63,15 @@ librdkafka 2.14.1 logs in by SCRAM. kcat with librdkafka 2.0.2 does not, and wor
 A deleted user's connections stayed open with all its ACLs, which the manual mentioned and Kafka also
 does. Each SCRAM connection now checks every 2 s that its user exists. A password change closes
 nothing, because clients would fail until they had the new one.
+
+## Renewing certificates
+
+Certificates were read once, so each renewal needed a rolling restart of up to 65 nodes. `TlsContext`
+now asks Kafka's `DefaultSslEngineFactory.shouldBeRebuilt`, which compares modification times, every 5 s.
+
+- A check at each new connection would read files on an event loop. Started asynchronously from there,
+  it would let the first connection after an idle period use a trust store that is arbitrarily old.
+- Kafka's `SslFactory.reconfigure` can validate the new stores by a handshake with the old ones. That
+  would refuse a renewal once the old certificate has expired, which is when it is most needed.
+
+`CertificateRenewalIT` replaces every store under running nodes and a running client.

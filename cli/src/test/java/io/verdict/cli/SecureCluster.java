@@ -27,9 +27,21 @@ record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseab
   static final String STORE_PASSWORD = "store-secret-7431";
   static final String USER_PASSWORD = "user-secret-9152";
 
-  /** Creates certificates in {@code directory}; nodes trust all of them but {@code untrusted}. */
   static SecureCluster startCluster(Path directory, int controllerCount, int brokerCount)
       throws IOException, GeneralSecurityException, InterruptedException {
+    createStores(directory);
+    Map<String, String> settings = createStoreProperties(directory, "node");
+    settings.put("security.protocol", "SASL_SSL");
+    settings.put("ssl.principal.mapping.rules", "RULE:^CN=(.*)$/$1/");
+    settings.put("node.principals", "User:node");
+    settings.put("super.users", "User:admin");
+    settings.put("event.loop.count", "2");
+    return new SecureCluster(
+        TestCluster.startCluster(controllerCount, brokerCount, settings), directory);
+  }
+
+  /** Creates certificates in {@code directory}; nodes trust all of them but {@code untrusted}. */
+  static void createStores(Path directory) throws IOException, GeneralSecurityException, InterruptedException {
     KeyStore trustStore = KeyStore.getInstance("PKCS12");
     trustStore.load(null, null);
     for (String name : List.of("node", "admin", "reader", "untrusted")) {
@@ -46,14 +58,6 @@ record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseab
     try (OutputStream output = Files.newOutputStream(directory.resolve("trust.p12"))) {
       trustStore.store(output, STORE_PASSWORD.toCharArray());
     }
-    Map<String, String> settings = createStoreProperties(directory, "node");
-    settings.put("security.protocol", "SASL_SSL");
-    settings.put("ssl.principal.mapping.rules", "RULE:^CN=(.*)$/$1/");
-    settings.put("node.principals", "User:node");
-    settings.put("super.users", "User:admin");
-    settings.put("event.loop.count", "2");
-    return new SecureCluster(
-        TestCluster.startCluster(controllerCount, brokerCount, settings), directory);
   }
 
   Map<String, Object> createCertificateProperties(String name) {
