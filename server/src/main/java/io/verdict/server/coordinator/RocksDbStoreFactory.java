@@ -1,6 +1,11 @@
 package io.verdict.server.coordinator;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import org.rocksdb.NativeLibraryLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +44,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private static final int FILTER_PARTITION_BYTES = 64 << 10;
 
   static {
-    RocksDB.loadLibrary();
+    loadNativeLibrary();
   }
 
   private final Path directory;
@@ -102,6 +107,21 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
                     .setCacheIndexAndFilterBlocks(true)
                     .setCacheIndexAndFilterBlocksWithHighPriority(true)
                     .setPinTopLevelIndexAndFilter(true));
+  }
+
+  /** RocksDB deletes its extracted library only at a normal exit, so each crash would leak it. */
+  private static void loadNativeLibrary() {
+    try {
+      Path libraryDirectory = Files.createTempDirectory("verdict-rocksdb-");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
+      } finally {
+        MoreFiles.deleteRecursively(libraryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("Cannot extract RocksDB into java.io.tmpdir", exception);
+    }
+    RocksDB.loadLibrary();
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +39,15 @@ class RocksDbStoreTest {
   @AfterEach
   void closeStore() {
     factory.close();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void leavesNoExtractedLibraryThatACrashWouldLeak() throws IOException {
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(mapping -> mapping.contains("librocksdbjni"))
+        .isNotEmpty()
+        .allMatch(mapping -> mapping.endsWith("(deleted)"));
   }
 
   @Test
