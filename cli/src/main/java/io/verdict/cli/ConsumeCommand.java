@@ -119,20 +119,17 @@ final class ConsumeCommand implements Callable<Integer> {
   }
 
   private void printRecords(
-      KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets) {
+      KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets) throws IOException {
     long recordCount = 0;
     long lastProgressNanos = System.nanoTime();
     while (!exitAtEnd || hasUnreadRecords(consumer, endOffsets)) {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
       for (ConsumerRecord<byte[], byte[]> record : records) {
         output.printReport(createReport(record), () -> formatRecord(record));
+        output.checkWritten();
         if (++recordCount == maxRecordCount) {
           return;
         }
-      }
-      // A closed pipe shows only as an error flag.
-      if (System.out.checkError()) {
-        return;
       }
       if (!records.nextOffsets().isEmpty()) {
         lastProgressNanos = System.nanoTime();

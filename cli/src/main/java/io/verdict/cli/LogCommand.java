@@ -67,6 +67,7 @@ final class LogCommand {
           printEntries(reader, groupId);
         }
       }
+      output.checkWritten();
       return ExitCode.SUCCESS;
     }
 

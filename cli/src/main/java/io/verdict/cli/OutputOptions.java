@@ -3,6 +3,7 @@ package io.verdict.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.function.Supplier;
@@ -27,6 +28,13 @@ final class OutputOptions {
       throw new UncheckedIOException(exception);
     }
     output.flush();
+  }
+
+  /** Throws if a report was not written, which a {@link PrintWriter} shows only as a flag. */
+  void checkWritten() throws IOException {
+    if (command.commandLine().getOut().checkError()) {
+      throw new IOException("Cannot write to standard output; the output is incomplete");
+    }
   }
 
   /** Loads Jackson only when it is used. */

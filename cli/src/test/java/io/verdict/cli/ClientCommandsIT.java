@@ -10,6 +10,8 @@ import io.verdict.client.Aborted;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -118,6 +120,25 @@ class ClientCommandsIT {
     JsonNode first = runJson(ExitCode.SUCCESS, "consume audit --from-beginning --max-messages 1");
     assertThat(first.get("value").asText()).isEqualTo("a:b");
     assertThat(runError(ExitCode.ERROR, "consume missing")).contains("does not exist");
+  }
+
+  @Test
+  void consumeFailsIfItsOutputIsIncomplete() throws IOException {
+    runJson(ExitCode.SUCCESS, "txn commit --record orders::unwritten");
+    PrintWriter closedOutput = new PrintWriter(new StringWriter());
+    closedOutput.close();
+    StringWriter error = new StringWriter();
+
+    int exitCode =
+        Verdict.createCommandLine()
+            .setOut(closedOutput)
+            .setErr(new PrintWriter(error))
+            .execute(
+                "consume", "orders", "--from-beginning", "--max-messages=1",
+                "--bootstrap-server=" + cluster.processes().getBootstrapServers());
+
+    assertThat(exitCode).isEqualTo(ExitCode.ERROR);
+    assertThat(error.toString()).contains("the output is incomplete");
   }
 
   @Test
