@@ -339,6 +339,19 @@
       </properties>
     </profile>
     <profile>
+      <!-- Only RocksDB's jar for all platforms has the library for Linux on ARM. -->
+      <id>linux-arm</id>
+      <activation>
+        <os>
+          <name>linux</name>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <rocksdb.classifier/>
+      </properties>
+    </profile>
+    <profile>
       <!-- Static analysis and the format check; -Dquick skips them. -->
       <id>checks</id>
       <activation>

@@ -88,6 +88,9 @@
           <environmentVariables>
             <VERDICT_SERVER_JAVA_OPTS>-Xms64m -XX:-AlwaysPreTouch</VERDICT_SERVER_JAVA_OPTS>
           </environmentVariables>
+          <properties>
+            <configurationParameters>jqwik.database=target/jqwik-database</configurationParameters>
+          </properties>
         </configuration>
         <executions>
           <execution>

@@ -119,7 +119,8 @@ final class ConsumeCommand implements Callable<Integer> {
   }
 
   private void printRecords(
-      KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets) throws IOException {
+      KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets)
+      throws IOException {
     long recordCount = 0;
     long lastProgressNanos = System.nanoTime();
     while (!exitAtEnd || hasUnreadRecords(consumer, endOffsets)) {

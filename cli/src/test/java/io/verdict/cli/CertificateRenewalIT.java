@@ -36,8 +36,8 @@ class CertificateRenewalIT {
   }
 
   @Test
-  void usesRenewedStoresWithoutARestart(@TempDir Path renewedDirectory, @TempDir Path backupDirectory)
-      throws Exception {
+  void usesRenewedStoresWithoutARestart(
+      @TempDir Path renewedDirectory, @TempDir Path backupDirectory) throws Exception {
     Map<String, Object> properties = secure.createCertificateProperties("admin");
     LocalNode controller = secure.cluster().processes().getNode(1);
     SecureCluster.createStores(renewedDirectory);

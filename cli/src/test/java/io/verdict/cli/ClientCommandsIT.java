@@ -134,7 +134,10 @@ class ClientCommandsIT {
             .setOut(closedOutput)
             .setErr(new PrintWriter(error))
             .execute(
-                "consume", "orders", "--from-beginning", "--max-messages=1",
+                "consume",
+                "orders",
+                "--from-beginning",
+                "--max-messages=1",
                 "--bootstrap-server=" + cluster.processes().getBootstrapServers());
 
     assertThat(exitCode).isEqualTo(ExitCode.ERROR);

@@ -41,7 +41,8 @@ record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseab
   }
 
   /** Creates certificates in {@code directory}; nodes trust all of them but {@code untrusted}. */
-  static void createStores(Path directory) throws IOException, GeneralSecurityException, InterruptedException {
+  static void createStores(Path directory)
+      throws IOException, GeneralSecurityException, InterruptedException {
     KeyStore trustStore = KeyStore.getInstance("PKCS12");
     trustStore.load(null, null);
     for (String name : List.of("node", "admin", "reader", "untrusted")) {
