@@ -9,18 +9,23 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads configuration files in the Java properties format. */
 public final class PropertiesFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  private static final Pattern QUOTES_OR_COMMENT = Pattern.compile("^([\"']).*\\1$|\\s#");
+  private static final Pattern SECRET_KEY = Pattern.compile("password|secret|jaas");
+
   private PropertiesFile() {}
 
   /**
    * Returns the entries of a UTF-8 file in order, with lower-case keys and stripped values.
    *
-   * @throws IllegalArgumentException if the file is not UTF-8, or gives one key two values
+   * @throws IllegalArgumentException if the file is not UTF-8, gives one key two values, or has a
+   *     quoted value or a comment after a value
    */
   public static Map<String, String> readEntries(Path file) throws IOException {
     String text;
@@ -36,6 +41,7 @@ public final class PropertiesFile {
           public synchronized @Nullable Object put(Object key, Object value) {
             String name = key.toString().toLowerCase(Locale.ROOT);
             String strippedValue = value.toString().strip();
+            checkUnambiguous(file, name, strippedValue);
             String previousValue = entries.put(name, strippedValue);
             if (previousValue != null && !previousValue.equals(strippedValue)) {
               throw new IllegalArgumentException(file + " gives '" + name + "' two values");
@@ -45,5 +51,14 @@ public final class PropertiesFile {
         };
     collector.load(new StringReader(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text));
     return entries;
+  }
+
+  /** The format keeps both in the value, which would silently name another directory or rack. */
+  private static void checkUnambiguous(Path file, String name, String value) {
+    if (QUOTES_OR_COMMENT.matcher(value).find() && !SECRET_KEY.matcher(name).find()) {
+      throw new IllegalArgumentException(
+          "%s has quotes around or a comment after the value of '%s'; the format supports neither"
+              .formatted(file, name));
+    }
   }
 }

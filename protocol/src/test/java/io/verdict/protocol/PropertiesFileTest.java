@@ -1,0 +1,35 @@
+package io.verdict.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PropertiesFileTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"/data\"", "'/data'", "/data # SSD", "/data\t#SSD"})
+  void rejectsQuotesAndCommentsExceptInSecrets(String value) throws IOException {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readEntries("data.dir=" + value))
+        .withMessageContaining("'data.dir'");
+    assertThat(readEntries("ssl.key.password=" + value)).containsValue(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data#1", "/operator's data", "User:O=\"Tovana, Inc.\""})
+  void keepsTheseCharactersInsideAValue(String value) throws IOException {
+    assertThat(readEntries("name=" + value)).containsValue(value);
+  }
+
+  private Map<String, String> readEntries(String text) throws IOException {
+    return PropertiesFile.readEntries(Files.writeString(directory.resolve("file"), text));
+  }
+}
