@@ -107,7 +107,7 @@ final class TransactionCommand {
       name = "resolve",
       description =
           "Get the final outcome. This aborts an open transaction, and closes an uncommitted key"
-              + " for good.")
+              + " permanently.")
   int resolveOutcome(
       @Parameters(paramLabel = "HANDLE", arity = "0..1") @Nullable String handleText,
       @Option(names = "--key", paramLabel = "KEY", description = "A key, instead of HANDLE.")
