@@ -36,39 +36,40 @@ final class ClientConfig {
   private static final ConfigDef DEFINITION = new ConfigDef();
 
   static {
-    define("bootstrap.servers", ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
-    define("client.id", ConfigDef.Type.STRING, "verdict-client", null);
-    define("default.api.timeout.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
-    define("retry.backoff.ms", ConfigDef.Type.INT, 10, between(1, 1_000));
-    define("retry.backoff.max.ms", ConfigDef.Type.INT, 200, between(1, 1_000));
-    define("max.block.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
-    define("transactional.id", ConfigDef.Type.STRING, null, null);
-    define(
+    defineProperty("bootstrap.servers", ConfigDef.Type.LIST, ConfigDef.NO_DEFAULT_VALUE, null);
+    defineProperty("client.id", ConfigDef.Type.STRING, "verdict-client", null);
+    defineProperty("default.api.timeout.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
+    defineProperty("retry.backoff.ms", ConfigDef.Type.INT, 10, between(1, 1_000));
+    defineProperty("retry.backoff.max.ms", ConfigDef.Type.INT, 200, between(1, 1_000));
+    defineProperty("max.block.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
+    defineProperty("transactional.id", ConfigDef.Type.STRING, null, null);
+    defineProperty(
         "transaction.timeout.ms",
         ConfigDef.Type.INT,
         Limits.DEFAULT_TRANSACTION_TIMEOUT_MILLIS,
         between(1, Limits.MAX_TRANSACTION_TIMEOUT_MILLIS));
-    define(
+    defineProperty(
         "commit.timeout.ms",
         ConfigDef.Type.INT,
         DEFAULT_COMMIT_TIMEOUT_MILLIS,
         between(1, MAX_COMMIT_TIMEOUT_MILLIS));
-    define(
+    defineProperty(
         "max.in.flight.transactions",
         ConfigDef.Type.INT,
         1_000,
         between(1, Limits.MAX_IN_FLIGHT_TRANSACTIONS));
-    define("buffer.memory", ConfigDef.Type.LONG, 32L << 20, atLeast(1));
-    define(
+    defineProperty("buffer.memory", ConfigDef.Type.LONG, 32L << 20, atLeast(1));
+    defineProperty(
         "compression.type",
         ConfigDef.Type.STRING,
         "none",
         CaseInsensitiveValidString.in("none", "gzip", "snappy", "lz4", "zstd"));
-    define("key.serializer", ConfigDef.Type.CLASS, null, null);
-    define("value.serializer", ConfigDef.Type.CLASS, null, null);
+    defineProperty("key.serializer", ConfigDef.Type.CLASS, null, null);
+    defineProperty("value.serializer", ConfigDef.Type.CLASS, null, null);
     // Common in Kafka configurations; the only accepted values describe what always happens.
-    define("acks", ConfigDef.Type.STRING, "all", CaseInsensitiveValidString.in("all", "-1"));
-    define("enable.idempotence", ConfigDef.Type.BOOLEAN, true, ClientConfig::requireTrue);
+    defineProperty(
+        "acks", ConfigDef.Type.STRING, "all", CaseInsensitiveValidString.in("all", "-1"));
+    defineProperty("enable.idempotence", ConfigDef.Type.BOOLEAN, true, ClientConfig::requireTrue);
   }
 
   private final Map<String, Object> properties = new TreeMap<>();
@@ -153,7 +154,7 @@ final class ClientConfig {
     return Objects.requireNonNull(values.get(name), name);
   }
 
-  private static void define(
+  private static void defineProperty(
       String name,
       ConfigDef.Type type,
       @Nullable Object defaultValue,

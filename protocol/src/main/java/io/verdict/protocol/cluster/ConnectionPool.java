@@ -96,7 +96,7 @@ final class ConnectionPool {
       for (Slot slot : slots) {
         if (slot.connection == null && slot.interrupted) {
           slot.backoffNanos = 0;
-          slot.connect();
+          slot.openConnection();
         }
       }
     }
@@ -104,7 +104,7 @@ final class ConnectionPool {
 
   void close() {
     closed = true;
-    listSlots().forEach(Slot::retire);
+    listSlots().forEach(Slot::retireConnection);
     slotsByNodeId.clear();
   }
 
@@ -153,7 +153,7 @@ final class ConnectionPool {
      */
     @Nullable Connection getPendingConnection(int groupId) {
       if (connection == null && loop.getMonotonicNanos() >= retryNanos) {
-        connect();
+        openConnection();
       }
       if (isNode && connection != null && (loopCountKnown || groupId == routingGroupId)) {
         return connection;
@@ -165,7 +165,7 @@ final class ConnectionPool {
       return null;
     }
 
-    void connect() {
+    void openConnection() {
       Address address = owner.getAddress(nodeId);
       if (address != null && connection == null && !retired) {
         failure = null;
@@ -183,7 +183,8 @@ final class ConnectionPool {
       }
       if (waitStartNanos != NOT_WAITING) {
         if (nowNanos - waitStartNanos > RESPONSE_TIMEOUT_NANOS) {
-          fail(connection, "no response for " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
+          failConnection(
+              connection, "no response for " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
         }
       } else if ((isNode || hasUnansweredUse)
           && nowNanos - connection.getLastReceiveNanos() > PING_AFTER_NANOS) {
@@ -193,13 +194,13 @@ final class ConnectionPool {
       }
     }
 
-    private void fail(Connection failed, String cause) {
+    private void failConnection(Connection failed, String cause) {
       open = false;
       failure = cause;
       failed.close();
     }
 
-    void retire() {
+    void retireConnection() {
       retired = true;
       open = false;
       if (connection != null) {
@@ -215,7 +216,7 @@ final class ConnectionPool {
       Peer peer = opened.getPeer();
       NodeIdentity identity = peer.node();
       if (identity == null || identity.nodeId() != nodeId || !owner.isInCluster(identity)) {
-        fail(opened, "another node or cluster answered: " + identity);
+        failConnection(opened, "another node or cluster answered: " + identity);
         return;
       }
       open = true;
@@ -249,7 +250,7 @@ final class ConnectionPool {
       }
       for (Slot slot : oldSlots) {
         if (slot != this) {
-          slot.retire();
+          slot.retireConnection();
           interrupted = true;
         }
       }
@@ -290,7 +291,7 @@ final class ConnectionPool {
       }
       String cause = failure != null ? failure : detail;
       CloseReason reportedReason = failure != null ? CloseReason.LOST : reason;
-      loop.schedule(delayNanos, this::reconnect);
+      loop.schedule(delayNanos, this::reopenConnection);
       handler.onClose(failed, reportedReason, cause);
       owner.onClose(
           nodeId,
@@ -299,9 +300,9 @@ final class ConnectionPool {
           "node " + nodeId + " at " + owner.getAddress(nodeId) + ": " + cause);
     }
 
-    private void reconnect() {
+    private void reopenConnection() {
       if (owner.shouldReconnect(nodeId) && loop.getMonotonicNanos() >= retryNanos) {
-        connect();
+        openConnection();
       }
     }
   }

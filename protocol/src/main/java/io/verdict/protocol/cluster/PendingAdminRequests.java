@@ -43,10 +43,10 @@ final class PendingAdminRequests implements ClusterView.Listener {
     } else if (requests.size() > MAX_PENDING_COUNT) {
       loop.execute(
           () ->
-              request.fail(
+              request.failRequest(
                   ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " admin requests are pending"));
     } else {
-      request.send();
+      request.sendRequest();
     }
   }
 
@@ -78,7 +78,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
   @Override
   public void onRouteChange(int groupId) {
     if (groupId == GroupIds.METADATA) {
-      requests.values().forEach(Request::send);
+      requests.values().forEach(Request::sendRequest);
     }
   }
 
@@ -109,7 +109,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
       this.callback = callback;
     }
 
-    void send() {
+    void sendRequest() {
       lastSendNanos = loop.getMonotonicNanos();
       long remainingMillis = NANOSECONDS.toMillis(timeoutNanos - (lastSendNanos - startNanos));
       if (response == null && remainingMillis > 0) {
@@ -123,33 +123,33 @@ final class PendingAdminRequests implements ClusterView.Listener {
       long nowNanos = loop.getMonotonicNanos();
       if (nowNanos - startNanos >= timeoutNanos) {
         String cause = lastRefusal != null ? lastRefusal : cluster.getLastConnectionError();
-        fail(
+        failRequest(
             ErrorCode.TIMED_OUT,
             "The metadata leader did not answer within %d ms%s"
                 .formatted(
                     NANOSECONDS.toMillis(timeoutNanos),
                     cause == null ? "" : "; last error: " + cause));
       } else if (nowNanos - lastSendNanos >= RESEND_INTERVAL_NANOS) {
-        send();
+        sendRequest();
       }
     }
 
     void completeIfVisible() {
       if (response != null && cluster.getMetadata().getVersion() >= response.metadataVersion()) {
-        complete(response);
+        completeRequest(response);
       }
     }
 
     void failAsClosed() {
-      fail(ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
+      failRequest(ErrorCode.TIMED_OUT, "The client was closed before the metadata leader answered");
     }
 
     /** Reports {@code error}, unless the leader has answered and only the metadata is late. */
-    void fail(ErrorCode error, String detail) {
-      complete(response != null ? response : new AdminResponse(requestId, error, detail, 0));
+    void failRequest(ErrorCode error, String detail) {
+      completeRequest(response != null ? response : new AdminResponse(requestId, error, detail, 0));
     }
 
-    private void complete(AdminResponse result) {
+    private void completeRequest(AdminResponse result) {
       if (requests.remove(requestId) != null) {
         callback.accept(result);
       }

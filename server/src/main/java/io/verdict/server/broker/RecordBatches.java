@@ -122,7 +122,7 @@ public final class RecordBatches {
     try (InputStream input =
         Compression.of(type).build().wrapForInput(records, (byte) 2, BufferSupplier.NO_CACHING)) {
       byte[] bytes = input.readNBytes(MAX_DECOMPRESSED_BYTES + 1);
-      require(bytes.length <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
+      checkFormat(bytes.length <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
       return ByteBuffer.wrap(bytes);
     }
   }
@@ -139,7 +139,7 @@ public final class RecordBatches {
     input.position(SNAPPY_HEADER_BYTES);
     while (input.hasRemaining()) {
       int length = input.getInt();
-      require(length > 0 && length <= input.remaining(), "Snappy block length is out of range");
+      checkFormat(length > 0 && length <= input.remaining(), "Snappy block length is out of range");
       validateSnappyBlock(input.slice(input.position(), length));
       input.position(input.position() + length);
     }
@@ -147,7 +147,7 @@ public final class RecordBatches {
 
   private static void validateSnappyBlock(ByteBuffer block) {
     int size = ByteUtils.readUnsignedVarint(block);
-    require(size >= 0 && size <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
+    checkFormat(size >= 0 && size <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
   }
 
   /** Returns the maximum timestamp. */
@@ -156,32 +156,33 @@ public final class RecordBatches {
     for (int index = 0; index < recordCount; index++) {
       int length = ByteUtils.readVarint(records);
       long endPosition = (long) records.position() + length;
-      require(records.get() == 0, "record attributes are not 0");
+      checkFormat(records.get() == 0, "record attributes are not 0");
       long timestamp = baseTimestamp + ByteUtils.readVarlong(records);
-      require(timestamp >= -1, "timestamp is negative");
+      checkFormat(timestamp >= -1, "timestamp is negative");
       maxTimestamp = Math.max(maxTimestamp, timestamp);
-      require(ByteUtils.readVarint(records) == index, "offset deltas are not consecutive");
+      checkFormat(ByteUtils.readVarint(records) == index, "offset deltas are not consecutive");
       skipField(records, -1); // Key.
       skipField(records, -1); // Value.
       int headerCount = ByteUtils.readVarint(records);
-      require(headerCount >= 0, "header count is negative");
+      checkFormat(headerCount >= 0, "header count is negative");
       for (int headerIndex = 0; headerIndex < headerCount; headerIndex++) {
         skipField(records, 0); // Header key, which is never null.
         skipField(records, -1); // Header value.
       }
-      require(records.position() == endPosition, "record length does not match its fields");
+      checkFormat(records.position() == endPosition, "record length does not match its fields");
     }
-    require(!records.hasRemaining(), "bytes follow the last record");
+    checkFormat(!records.hasRemaining(), "bytes follow the last record");
     return maxTimestamp;
   }
 
   private static void skipField(ByteBuffer records, int minLength) {
     int length = ByteUtils.readVarint(records);
-    require(length >= minLength && length <= records.remaining(), "field length is out of range");
+    checkFormat(
+        length >= minLength && length <= records.remaining(), "field length is out of range");
     records.position(records.position() + Math.max(length, 0));
   }
 
-  private static void require(boolean condition, String defect) {
+  private static void checkFormat(boolean condition, String defect) {
     if (!condition) {
       throw new IllegalArgumentException(defect);
     }

@@ -165,7 +165,7 @@ final class BrokerLiveness {
     for (BrokerSession session : sessions.values()) {
       if (connection.equals(session.connection)) {
         session.connection = null;
-        new Probe(session).connect();
+        new Probe(session).openConnection();
       }
     }
   }
@@ -232,7 +232,7 @@ final class BrokerLiveness {
       this.session = session;
     }
 
-    void connect() {
+    void openConnection() {
       if (session.connection == null && attemptCount++ < MAX_PROBE_COUNT) {
         loop.connect(session.heartbeat.address(), GroupIds.METADATA, this);
       }
@@ -255,7 +255,7 @@ final class BrokerLiveness {
         recordExit();
       } else if (reason == CloseReason.LOST) {
         // An exiting process may close its listener after its connections.
-        loop.schedule(PROBE_RETRY_NANOS, this::connect);
+        loop.schedule(PROBE_RETRY_NANOS, this::openConnection);
       }
     }
 

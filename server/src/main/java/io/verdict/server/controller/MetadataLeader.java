@@ -96,12 +96,13 @@ final class MetadataLeader {
     long deadlineNanos = loop.getMonotonicNanos() + MILLISECONDS.toNanos(request.timeoutMillis());
     QueuedRequest queued = new QueuedRequest(connection, request, deadlineNanos);
     if (OPERATION_CODEC.encode(request.operation()).length > MAX_OPERATION_BYTES) {
-      respond(
+      sendResponse(
           queued,
           ErrorCode.LIMIT_EXCEEDED,
           "The request exceeds " + MAX_OPERATION_BYTES + " bytes");
     } else if (queue.size() >= MAX_QUEUED_REQUESTS) {
-      respond(queued, ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " admin requests are queued");
+      sendResponse(
+          queued, ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " admin requests are queued");
     } else {
       queue.put(request.requestId(), queued);
       scheduleProposal();
@@ -147,7 +148,7 @@ final class MetadataLeader {
   void onEntryApplied(long index) {
     if (index == pendingIndex) {
       if (pendingRequest != null) {
-        respond(pendingRequest, ErrorCode.NONE, "");
+        sendResponse(pendingRequest, ErrorCode.NONE, "");
       }
       pendingIndex = 0;
       pendingRequest = null;
@@ -236,7 +237,7 @@ final class MetadataLeader {
   private void performRequest(QueuedRequest queued) {
     AdminRequest request = queued.request;
     if (state.wasPerformed(request.requestId())) {
-      respond(queued, ErrorCode.NONE, "");
+      sendResponse(queued, ErrorCode.NONE, "");
       return;
     }
     List<Change> changes;
@@ -277,14 +278,14 @@ final class MetadataLeader {
     replica.confirmLeadership(
         confirmed -> {
           if (confirmed) {
-            respond(queued, error, detail);
+            sendResponse(queued, error, detail);
           } else {
             queued.connection.send(createNotLeaderResponse(queued.request));
           }
         });
   }
 
-  private void respond(QueuedRequest queued, ErrorCode error, String detail) {
+  private void sendResponse(QueuedRequest queued, ErrorCode error, String detail) {
     queued.connection.send(
         new AdminResponse(
             queued.request.requestId(), error, detail, state.getImage().getVersion()));

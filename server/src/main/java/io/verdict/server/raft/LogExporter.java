@@ -100,7 +100,7 @@ final class LogExporter {
               if (replica.isClosed() || !key.connection().isWritable()) {
                 complete.accept(0);
               } else {
-                replica.getRetentionPin().renew();
+                replica.getRetentionPin().renewPin();
                 read.start(complete);
               }
             });

@@ -355,7 +355,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   void onSnapshotDownloaded() {
     cancelSnapshotDownload();
     if (takeover != null) {
-      takeover.advance();
+      takeover.advanceTakeover();
     }
   }
 
@@ -426,7 +426,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
           }
         });
     host.schedulePoll(this);
-    started.advance();
+    started.advanceTakeover();
   }
 
   @Override

@@ -66,7 +66,7 @@ final class Replicator {
     this.nodeId = nodeId;
     this.nextIndex = nextIndex;
     // A connected follower is usually up to date, so a probe would waste a round trip.
-    probing = !connect();
+    probing = !acquireLink();
   }
 
   int getNodeId() {
@@ -119,7 +119,7 @@ final class Replicator {
    * @param respondNow whether to send an append in any case, and to have it answered immediately
    */
   void sendPending(boolean respondNow) {
-    boolean reconnected = link == null && connect();
+    boolean reconnected = link == null && acquireLink();
     if (link == null) {
       return;
     }
@@ -133,7 +133,7 @@ final class Replicator {
     }
   }
 
-  private boolean connect() {
+  private boolean acquireLink() {
     link = host.getLink(nodeId, replica.getGroupId());
     if (link != null) {
       link.addReplicator(this);
@@ -147,7 +147,7 @@ final class Replicator {
       return false;
     }
     if (nextIndex <= log.getBaseIndex()) {
-      rewind(log.getBaseIndex());
+      rewindNextIndex(log.getBaseIndex());
       return false;
     }
     if (!currentLink.hasCapacity()) {
@@ -171,7 +171,7 @@ final class Replicator {
       return;
     }
     long firstIndex = nextIndex;
-    replica.getRetentionPin().renew();
+    replica.getRetentionPin().renewPin();
     replica
         .getLog()
         .readEntries(
@@ -184,7 +184,7 @@ final class Replicator {
                 return;
               }
               if (range == null || firstIndex <= log.getBaseIndex()) {
-                rewind(firstIndex - 1);
+                rewindNextIndex(firstIndex - 1);
               } else {
                 sendAppend(range.entries(), false, replica.getGroupId() == GroupIds.METADATA);
                 sendPending(false);
@@ -194,7 +194,7 @@ final class Replicator {
 
   private void sendEmptyAppend() {
     if (nextIndex <= log.getBaseIndex()) {
-      rewind(log.getBaseIndex());
+      rewindNextIndex(log.getBaseIndex());
     }
     sendAppend(List.of(), true, leader.usesDiskReserve());
   }
@@ -265,7 +265,7 @@ final class Replicator {
       return;
     }
     long previousNextIndex = nextIndex;
-    rewind(Math.max(response.retryIndex(), log.getBaseIndex()));
+    rewindNextIndex(Math.max(response.retryIndex(), log.getBaseIndex()));
     // Otherwise the follower is busy or is downloading a snapshot, and the next poll retries.
     if (response.status() == AppendStatus.MISMATCH && nextIndex < previousNextIndex) {
       sendEmptyAppend();
@@ -283,7 +283,7 @@ final class Replicator {
 
   void handleReplicaMissing() {
     responsive = false;
-    rewind(nextIndex - 1);
+    rewindNextIndex(nextIndex - 1);
   }
 
   void handleConnectionLoss() {
@@ -293,7 +293,7 @@ final class Replicator {
 
   /** Detaches from the connection. Only a later {@link #sendPending} connects again. */
   void close() {
-    rewind(nextIndex - 1);
+    rewindNextIndex(nextIndex - 1);
     responsive = false;
     if (link != null) {
       link.removeReplicator(this);
@@ -301,7 +301,7 @@ final class Replicator {
     }
   }
 
-  private void rewind(long previousIndex) {
+  private void rewindNextIndex(long previousIndex) {
     probing = true;
     nextIndex = Math.max(previousIndex, matchIndex) + 1;
     rewindSequence = leader.getSequence();

@@ -27,7 +27,7 @@ final class RetentionPin implements LogReader {
     this.storage = storage;
   }
 
-  void renew() {
+  void renewPin() {
     pinned = true;
     expiryNanos = host.getNowNanos() + DURATION_NANOS;
     host.schedulePoll(replica);

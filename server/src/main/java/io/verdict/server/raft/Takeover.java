@@ -64,7 +64,7 @@ final class Takeover {
 
   void onTermSynced() {
     termSynced = true;
-    advance();
+    advanceTakeover();
   }
 
   void poll(long nowNanos) {
@@ -73,10 +73,10 @@ final class Takeover {
       fetchSource.member = null;
       fetchSource = null;
     }
-    advance();
+    advanceTakeover();
   }
 
-  void advance() {
+  void advanceTakeover() {
     if (termSynced && log.getMembership().hasMajority(this::isFencedAndCovered)) {
       replica.becomeLeader();
       return;
@@ -128,7 +128,7 @@ final class Takeover {
       peer.member = Member.createFromPeer(connection, response.generation());
       peer.lastIndex = response.lastIndex();
       peer.lastTerm = response.lastTerm();
-      advance();
+      advanceTakeover();
     }
   }
 
@@ -171,7 +171,7 @@ final class Takeover {
       source.member = null;
     }
     if (!replica.isClosed()) {
-      advance();
+      advanceTakeover();
     }
   }
 
