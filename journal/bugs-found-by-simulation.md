@@ -105,6 +105,12 @@ kept too. The metadata log and the shards have no consumers, and move to a later
 own. The reader now skips only on `OFFSET_OUT_OF_RANGE`, and a new fault damages both copies of the
 oldest heads. Tests: `CorruptPrefixTest`, `shardLeaderWithACorruptOldestHeadRebuildsAWipedReplica`.
 
+## 8. A delayed announcement postponed refusals
+
+**Seen** in seeds 42197 and 49025, and excused at first: under network faults the refusal check started
+up to 5 s later. Seed 2012347 exceeded even that. [Quorum evidence](quorum-evidence.md) has the cause
+and the fix, and the check no longer has that allowance.
+
 ## Not fixed
 
 - **Evidence dies with its witnesses' disks** (seed 6428). All three controllers had been replaced
@@ -112,16 +118,6 @@ oldest heads. Tests: `CorruptPrefixTest`, `shardLeaderWithACorruptOldestHeadRebu
   so the first copy joined as a new member. The second held evidence against the first, which set
   its logs aside, and the majority was lost. This is a rollback without a witness, which the
   guarantees exclude, so the simulation now discards a backup when another node is damaged.
-- **A delayed announcement counts from its arrival** (seeds 42197, 49025), so a network that holds
-  messages back postpones refusals by that delay, at most until the connection times out. Under such
-  faults the refusal check starts up to 5 s later; without them it is unchanged.
-
-## Open: 24,000 seeds from 2000000, at 22758aa
-
-- **A producer admitted transactions 11 s into a quorum loss** (seed 2012347), from about 34.8 s, after
-  repeated power losses, wipes and cuts of controllers. A held-back announcement is suspected; the cause is not isolated.
-  An untested lead: since 2331850 any received message clears `ConnectionPool.Slot.hasUnansweredUse`, so a client never pings or
-  closes a silent connection that only carries announcements, and nothing bounds how late one arrives.
 
 ## Failures that were the simulation's own
 

@@ -105,10 +105,8 @@ machines, where the returning node's own work cannot delay the others.
 evidence on a 100 ms timer. Admission now compares with the expiry time itself. A shorter period
 would refuse work during an ordinary election.
 
-**Delayed announcements** still postpone refusals by their delay. A client could subtract the delay,
-by tracking the smallest offset between the sender's clock and its own. But a sender's clock that
-stops, as in a suspended virtual machine, would then look like a lasting delay and refuse all work.
-Transactions that begin meanwhile end under promise 1, so this is a stated limit.
+**Delayed announcements** postponed refusals by their delay, which was a stated limit until clients
+polled for [quorum evidence](quorum-evidence.md).
 
 **No deadlines in requests,** although the design has them. The client resends what is pending, so a
 request that it no longer waits for is useful all the same: a late write opens a transaction that

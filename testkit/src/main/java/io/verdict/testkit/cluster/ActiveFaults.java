@@ -11,9 +11,8 @@ final class ActiveFaults {
   /**
    * A client closes a connection that is silent for longer, and with it what is still in flight.
    */
-  private static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(5);
-
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(20);
+
   private static final long NONE = -1;
 
   private final RunContext context;
@@ -21,10 +20,6 @@ final class ActiveFaults {
   private final List<Fault> faults = new ArrayList<>();
   private long disruptionStartNanos = NONE;
   private long quorumLossStartNanos = NONE;
-  private long quorumLossVisibleNanos;
-
-  /** A client cannot notice a quorum loss before it has received the messages that preceded it. */
-  private long lastNetworkFaultNanos;
 
   /**
    * One fault.
@@ -32,8 +27,7 @@ final class ActiveFaults {
    * @param impairedNodes the nodes without which the others work normally
    * @param apply is repeated after the links are healed because another fault has ended
    */
-  private record Fault(
-      List<SimulatedNode> impairedNodes, boolean delaysMessages, Runnable apply, Runnable undo) {}
+  private record Fault(List<SimulatedNode> impairedNodes, Runnable apply, Runnable undo) {}
 
   ActiveFaults(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -43,16 +37,16 @@ final class ActiveFaults {
 
   /** Runs {@code undo} after {@code duration}, or when all faults end. */
   void addFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable undo) {
-    startFault(duration, new Fault(impairedNodes, false, () -> {}, undo));
+    startFault(duration, new Fault(impairedNodes, () -> {}, undo));
   }
 
   void addLinkFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable apply) {
-    startFault(duration, new Fault(impairedNodes, true, apply, () -> {}));
+    startFault(duration, new Fault(impairedNodes, apply, () -> {}));
   }
 
   /** Adds a fault that may delay any message. */
   void addDelayFault(Duration duration, Runnable undo) {
-    startFault(duration, new Fault(cluster.nodes, true, () -> {}, undo));
+    startFault(duration, new Fault(cluster.nodes, () -> {}, undo));
   }
 
   private void startFault(Duration duration, Fault fault) {
@@ -79,9 +73,6 @@ final class ActiveFaults {
   /** Extends the recorded intervals to the present; {@link #endIntervals} completes them. */
   void updateHistory() {
     long nowNanos = context.createTimestamp();
-    if (faults.stream().anyMatch(Fault::delaysMessages)) {
-      lastNetworkFaultNanos = nowNanos;
-    }
     int toleratedCount = (cluster.controllers.size() - 1) / 2;
     boolean isDisrupted =
         countImpaired(cluster.controllers) > toleratedCount
@@ -95,8 +86,6 @@ final class ActiveFaults {
       endQuorumLoss();
     } else if (quorumLossStartNanos == NONE) {
       quorumLossStartNanos = nowNanos;
-      quorumLossVisibleNanos =
-          Math.max(nowNanos, lastNetworkFaultNanos + MAX_MESSAGE_DELAY.toNanos());
     }
   }
 
@@ -121,7 +110,7 @@ final class ActiveFaults {
   private void endQuorumLoss() {
     long endNanos = context.getNowNanos() - UPDATE_INTERVAL.toNanos();
     if (quorumLossStartNanos != NONE && endNanos > quorumLossStartNanos) {
-      context.recordEvent(new QuorumLoss(quorumLossStartNanos, endNanos, quorumLossVisibleNanos));
+      context.recordEvent(new QuorumLoss(quorumLossStartNanos, endNanos));
     }
     quorumLossStartNanos = NONE;
   }
