@@ -36,3 +36,17 @@ check passed, and `audit` compared 689,022 markers without a disagreement.
 Every multi-process test class except `ExternalClientsIT`, `SimulateIT`, `DemoIT` and `ReleasedDataIT`, and
 without the recovery test of `OperationsIT`, ran once on JDK 25 on 2 cores that other builds also used. None
 failed. The slowest were `CrashRecoveryIT` (270 s) and `DiskRecoveryIT` (248 s).
+
+## Found by running the manual and reading the commands
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `cluster stop` made a broker halt with `ExceptionInInitializerError`, on JDK 17 and 25 | It inherited an offsets partition during its own handover, and so loaded Kafka's group classes inside the shutdown hook. `KafkaYammerMetrics` adds a hook, which the JVM refuses then. | Kafka's hook adder is replaced; its registry has nothing to stop. |
+| `consume ... >/dev/full` exited with 0 | Any write error was taken for a closed pipe. | `consume` and `log dump` exit with 1. So does a closed pipe, which Java cannot tell apart. |
+| Each killed controller left 17 MB in `/tmp` | RocksDB deletes its extracted library only at a normal exit. | It is deleted once it is loaded. |
+| `data.dir=/data # SSD` started a new member in another directory | The properties format has no trailing comments or quotes. | Both are errors, except in secrets. |
+| `bench` left topics named `orders` with a retention of 90 s | The workloads used the manual's topic names. | The prefix `bench-`. |
+| Three commands of the fault example exited with 1 | They addressed all nodes while the first command's kill lasted. | The kill comes last. |
+
+A line-by-line reading of `raft`, `wal`, `identity`, `coordinator`, `broker` and the producer found no
+wrong answer or loss. Every defect above is in code that the simulator does not run.

@@ -19,6 +19,7 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.Exit;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -69,6 +70,9 @@ final class StateMachineFactory {
                         List.of(ShareGroupConfig.CONFIG_DEF, GroupCoordinatorConfig.CONFIG_DEF)),
                     Map.of(),
                     /* doLog= */ false)));
+    // Kafka's metrics add a shutdown hook, which fails while a stopping node hands over its
+    // leaders.
+    Exit.setShutdownHookAdder((name, hook) -> {});
     createMetrics().close();
     Reflection.initialize(
         GroupCoordinatorShard.class,
