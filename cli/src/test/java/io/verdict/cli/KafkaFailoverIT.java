@@ -13,6 +13,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
 import io.verdict.client.VerdictAdmin;
+import io.verdict.client.TopicDescription;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +39,9 @@ import org.junit.jupiter.api.Test;
 
 /** The stock Java producer and consumer while nodes fail. */
 class KafkaFailoverIT {
+  /** Exceeds the default {@code reconnect.backoff.max.ms} with its jitter. */
+  private static final Duration RECONNECTION_TIME = Duration.ofSeconds(2);
+
   private TestCluster cluster;
   private StockClients clients;
 
@@ -95,6 +100,55 @@ class KafkaFailoverIT {
       consumer.seekToBeginning(partitions);
       checkRecords(
           pollToOffsets(consumer, consumer.endOffsets(partitions)), partitions, committedValues);
+    }
+  }
+
+  /**
+   * A consumer that has lost every node forgets its topic ids. It fetches by name from the former
+   * leaders, and changes to ids within those sessions once its bootstrap server has returned.
+   */
+  @Test
+  void resumesEveryPartitionAfterAnOutageThatMovedTheLeaders() throws IOException {
+    List<TopicPartition> partitions =
+        List.of(new TopicPartition("orders", 0), new TopicPartition("orders", 1));
+    LocalNode bootstrapNode = cluster.processes().getNodes(Role.CONTROLLER).get(0);
+    try (VerdictAdmin admin = cluster.openAdmin();
+        KafkaConsumer<String, String> consumer =
+            clients.openConsumer(
+                Map.of("bootstrap.servers", bootstrapNode.config().listener().toString()))) {
+      admin.performOperation(new AdminOperation.CreateTopic("orders", 2, 1, Map.of()));
+      consumer.assign(partitions);
+      partitions.forEach(partition -> consumer.seek(partition, 0));
+      writeAndReadOneRecordEach(consumer, partitions);
+      List<Integer> leaderIds = getLeaderIds(admin);
+      assertThat(leaderIds).doesNotHaveDuplicates();
+
+      cluster.processes().killCluster();
+      assertThat(consumer.poll(RECONNECTION_TIME)).isEmpty();
+      for (LocalNode node : cluster.processes().nodes()) {
+        if (!node.equals(bootstrapNode)) {
+          node.startProcess();
+        }
+      }
+      List<Integer> swappedIds = List.of(leaderIds.get(1), leaderIds.get(0));
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                for (int index = 0; index < swappedIds.size(); index++) {
+                  admin.performOperation(
+                      new AdminOperation.ReassignPartition(
+                          "orders", index, new int[] {swappedIds.get(index)}));
+                }
+              });
+      await().atMost(TIMEOUT).until(() -> getLeaderIds(admin).equals(swappedIds));
+      assertThat(consumer.poll(RECONNECTION_TIME)).isEmpty();
+      bootstrapNode.startProcess();
+      consumer.endOffsets(partitions);
+      assertThat(consumer.poll(RECONNECTION_TIME)).isEmpty();
+
+      writeAndReadOneRecordEach(consumer, partitions);
     }
   }
 
@@ -168,6 +222,25 @@ class KafkaFailoverIT {
           .extracting(partition -> Errors.forCode(partition.errorCode()))
           .containsExactly(Errors.NONE);
     }
+  }
+
+  private void writeAndReadOneRecordEach(
+      KafkaConsumer<String, String> consumer, List<TopicPartition> partitions) {
+    try (KafkaProducer<String, String> producer = clients.openProducer(Map.of())) {
+      for (TopicPartition partition : partitions) {
+        assertThat(
+                producer.send(
+                    new ProducerRecord<>(partition.topic(), partition.partition(), null, "value")))
+            .succeedsWithin(TIMEOUT);
+      }
+    }
+    assertThat(pollToOffsets(consumer, consumer.endOffsets(partitions))).hasSameSizeAs(partitions);
+  }
+
+  private static List<Integer> getLeaderIds(VerdictAdmin admin) {
+    return admin.describeTopic("orders").partitions().stream()
+        .map(TopicDescription.Partition::leaderId)
+        .toList();
   }
 
   /** Returns whether the transaction committed. */

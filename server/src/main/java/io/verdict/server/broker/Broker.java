@@ -12,6 +12,7 @@ import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.raft.Replica;
@@ -42,6 +43,7 @@ public final class Broker {
   private final ReplicaHost host;
   private final BrokerContext context;
   private final WriteHandler writeHandler;
+  private final TakeoverQueue takeovers;
   private final Int2ObjectHashMap<Partition> partitions = new Int2ObjectHashMap<>();
   private final List<Consumer<Partition>> listeners = new ArrayList<>();
   private final ArrayDeque<Partition> changedPartitions = new ArrayDeque<>();
@@ -64,6 +66,7 @@ public final class Broker {
         new BrokerContext(
             loop, config, producers, monitor, this::queueChange, leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);
+    this.takeovers = new TakeoverQueue(loop, config.maxWaitingBytes());
 
     for (int groupId : host.getStoredGroupIds()) {
       if (GroupIds.isPartition(groupId)) {
@@ -71,7 +74,7 @@ public final class Broker {
       }
     }
     MessageDispatcher dispatcher = loopContext.dispatcher();
-    dispatcher.register(Write.class, writeHandler::handleNativeWrite);
+    dispatcher.register(Write.class, this::handleWrite);
     dispatcher.register(ProducerPing.class, writeHandler::handlePing);
     dispatcher.register(ReadMarkers.class, new MarkerReader(this::getPartition)::readMarkers);
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
@@ -109,6 +112,18 @@ public final class Broker {
     listeners.add(listener);
   }
 
+  /** Runs {@code request} now or, if the partition is being taken over here, within about 1 s. */
+  public void runAfterTakeover(int groupId, Runnable request) {
+    takeovers.runAfterTakeover(groupId, 0, request);
+  }
+
+  private void handleWrite(Connection connection, Write write) {
+    takeovers.runAfterTakeover(
+        write.groupId(),
+        write.batch().length,
+        () -> writeHandler.handleNativeWrite(connection, write));
+  }
+
   private void handlePush(PushOutcome push) {
     Partition partition = partitions.get(push.groupId());
     if (partition != null) {
@@ -127,6 +142,9 @@ public final class Broker {
     while (!changedPartitions.isEmpty()) {
       Partition partition = changedPartitions.removeFirst();
       partition.clearChange();
+      if (partition.isLeader() || partition.isDeleted()) {
+        takeovers.endTakeover(partition.getGroupId());
+      }
       for (Consumer<Partition> listener : listeners) {
         listener.accept(partition);
       }
@@ -137,6 +155,7 @@ public final class Broker {
     long nowNanos = loop.getMonotonicNanos();
     context.producers().runTimers(nowNanos);
     context.monitor().runTimers(nowNanos);
+    takeovers.runTimers(nowNanos);
     while (!leadersWithMarkers.isEmpty()) {
       leadersWithMarkers.removeFirst().flushMarkers();
     }
@@ -207,7 +226,11 @@ public final class Broker {
     if (placement.leaderId() == identity.nodeId()
         && placement.leaderIncarnationId() == identity.incarnationId()) {
       replica.acceptAppointment(placement.leaderEpoch());
+      if (placement.leaderEpoch() > partition.getLeaderEpoch()) {
+        takeovers.startTakeover(groupId);
+      }
     } else {
+      takeovers.endTakeover(groupId);
       replica.observeAppointment(placement.leaderEpoch());
     }
   }

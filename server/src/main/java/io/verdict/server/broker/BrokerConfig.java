@@ -17,7 +17,8 @@ import java.time.Duration;
  * @param maxProducers the limit of producers per partition, and of producer epochs per event loop
  * @param maxOpenTransactions the limit of transactions without a marker, per partition
  * @param maxPendingWrites the limit of unacknowledged writes per partition
- * @param maxWaitingBytes the limit of writes that wait for a producer check, per event loop
+ * @param maxWaitingBytes the limit, per event loop, of the writes that wait for a producer check,
+ *     and of those that wait for a takeover
  */
 public record BrokerConfig(
     Duration inquiryDelay,

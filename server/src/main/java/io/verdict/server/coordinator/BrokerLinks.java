@@ -9,6 +9,7 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
@@ -37,6 +38,15 @@ final class BrokerLinks {
     sender =
         new PacedSender(
             context.loop(), connectionCount -> connectionCount * PacedSender.PACKET_INTERVAL_NANOS);
+  }
+
+  /** A new leader's pushes to a broker are dropped until its first handshake with that broker. */
+  void openConnections() {
+    for (BrokerMetadata broker : cluster.getMetadata().getBrokers()) {
+      if (broker.alive()) {
+        cluster.getConnection(broker.nodeId(), GroupIds.FIRST_PARTITION);
+      }
+    }
   }
 
   /** A push may be dropped, because a partition inquires about whatever stays open. */

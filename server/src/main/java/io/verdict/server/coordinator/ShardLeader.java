@@ -21,6 +21,7 @@ record ShardLeader(
       ShardStore store,
       BrokerLinks brokers,
       CoordinatorConfig config) {
+    brokers.openConnections();
     LeaderLog log = new LeaderLog(replica, context.loop(), config, state.getLogTimeMillis());
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());

@@ -179,12 +179,15 @@ final class FetchSession {
     if (fetch == started && !started.isExpired) {
       started.timer =
           loop.getEventLoop()
-              .schedule(
-                  TimeUnit.MILLISECONDS.toNanos(waitMillis),
-                  () -> {
-                    started.isExpired = true;
-                    completeFetchIfReady();
-                  });
+              .schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), this::endWait);
+    }
+  }
+
+  /** Answers the pending fetch, if there is one, without waiting for more records. */
+  void endWait() {
+    if (fetch != null) {
+      fetch.isExpired = true;
+      completeFetchIfReady();
     }
   }
 

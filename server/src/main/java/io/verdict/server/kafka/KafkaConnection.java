@@ -110,9 +110,11 @@ public final class KafkaConnection {
       return;
     }
     isProcessing = true;
+    endFetchWaitIfBlocking();
     sendResponses();
     while (canStartRequest()) {
       startRequest(queuedFrames.removeFirst());
+      endFetchWaitIfBlocking();
       sendResponses();
     }
     isProcessing = false;
@@ -166,6 +168,15 @@ public final class KafkaConnection {
     close();
   }
 
+  /** After a failover, a consumer's Metadata and OffsetForLeaderEpoch queue behind its fetch. */
+  private void endFetchWaitIfBlocking() {
+    if (fetchSession != null
+        && !queuedFrames.isEmpty()
+        && !hasApiKey(queuedFrames.getFirst(), ApiKeys.FETCH)) {
+      fetchSession.endWait();
+    }
+  }
+
   private boolean canStartRequest() {
     if (queuedFrames.isEmpty() || !transport.isWritable()) {
       return false;
@@ -176,19 +187,19 @@ public final class KafkaConnection {
     ByteBuffer frame = queuedFrames.getFirst();
     return activeRequests.size() < MAX_PIPELINED_REQUESTS
         && activeRequests.getLast().getHeader().apiKey() == ApiKeys.PRODUCE
-        && isProduceRequest(frame);
+        && hasApiKey(frame, ApiKeys.PRODUCE);
   }
 
-  private static boolean isProduceRequest(ByteBuffer frame) {
+  private static boolean hasApiKey(ByteBuffer frame, ApiKeys apiKey) {
     return frame.remaining() >= Short.BYTES
-        && frame.getShort(frame.position()) == ApiKeys.PRODUCE.id;
+        && frame.getShort(frame.position()) == apiKey.id;
   }
 
   private void startRequest(ByteBuffer frame) {
     int sizeBytes = frame.remaining();
     KafkaRequest request = null;
     try {
-      int maxBytes = isProduceRequest(frame) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
+      int maxBytes = hasApiKey(frame, ApiKeys.PRODUCE) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
       if (sizeBytes > maxBytes) {
         throw new InvalidRequestException(
             "Request of %d bytes exceeds the limit of %d".formatted(sizeBytes, maxBytes));

@@ -1,7 +1,9 @@
 package io.verdict.server.kafka;
 
+import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.EpochOffset;
 import io.verdict.server.broker.Partition;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -38,13 +40,26 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
         } else {
           loop.<EpochEndOffset>callGroupLoop(
               groupId,
-              (owner, callback) ->
-                  callback.accept(findEpochEnd(owner.getPartition(groupId), query)),
+              (owner, callback) -> answerQuery(owner.getBroker(), groupId, query, callback),
               pending.addPart(topicResult.partitions()::add));
         }
       }
     }
     pending.completePart();
+  }
+
+  /** Waits for a takeover, because a refused consumer backs off for 100 ms. */
+  private static void answerQuery(
+      @Nullable Broker broker,
+      int groupId,
+      OffsetForLeaderPartition query,
+      Consumer<EpochEndOffset> callback) {
+    if (broker == null) {
+      callback.accept(createResult(query, Errors.NOT_LEADER_OR_FOLLOWER));
+    } else {
+      broker.runAfterTakeover(
+          groupId, () -> callback.accept(findEpochEnd(broker.getPartition(groupId), query)));
+    }
   }
 
   private static EpochEndOffset findEpochEnd(

@@ -51,6 +51,7 @@ final class Election {
   private Phase phase = Phase.IDLE;
   private String reason = "start";
   private long campaignNanos;
+  private long scheduledCampaignNanos = -1;
   private long leaderLeaseEndNanos;
   private long abstentionEndNanos;
   private int postponementCount;
@@ -107,7 +108,15 @@ final class Election {
     reason = lossReason;
     leaderLeaseEndNanos = 0;
     setCampaignDelay(0);
-    host.getLoop().schedule(campaignNanos - host.getNowNanos(), host::pollReplicas);
+    scheduleCampaign(host.getNowNanos());
+  }
+
+  /** The periodic poll would start the campaign late, and not in the order of the ranks. */
+  private void scheduleCampaign(long nowNanos) {
+    if (scheduledCampaignNanos != campaignNanos) {
+      scheduledCampaignNanos = campaignNanos;
+      host.getLoop().schedule(campaignNanos - nowNanos, host::pollReplicas);
+    }
   }
 
   void onTermChange() {
@@ -150,6 +159,9 @@ final class Election {
     } else {
       // Connections are opened in advance, so that a campaign does not wait for handshakes.
       replica.getPeerIds().forEach(nodeId -> host.getOpenConnection(nodeId, replica.getGroupId()));
+      if (campaignNanos - nowNanos < RaftHost.POLL_INTERVAL_NANOS) {
+        scheduleCampaign(nowNanos);
+      }
     }
   }
 

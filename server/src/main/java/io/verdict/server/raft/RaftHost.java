@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * and is polled only while it has unfinished work; an idle partition costs nothing.
  */
 public final class RaftHost implements ReplicaHost {
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final LoopContext context;
   private final LogStore store;

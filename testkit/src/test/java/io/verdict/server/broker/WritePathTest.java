@@ -198,6 +198,34 @@ class WritePathTest {
   }
 
   @Test
+  void holdsWritesInOrderDuringATakeover() {
+    fixture.simulator.getNetwork().isolateHost("node1");
+    fixture.appointLeader(1);
+    fixture.runForMillis(10);
+    List<Message> responses = producer.getConnection().responses;
+    producer.sendMessage(producer.createWrite(0, 0, BrokerFixture.createBatch("a")));
+    producer.sendMessage(producer.createWrite(1, 0, BrokerFixture.createBatch("b")));
+    fixture.runForMillis(100);
+    assertThat(responses).isEmpty();
+
+    fixture.simulator.getNetwork().healLinks();
+    fixture.runUntil(() -> responses.size() == 2);
+    assertThat(responses)
+        .containsExactly(
+            new WriteResponse(GROUP_ID, 0, ErrorCode.NONE, 0),
+            new WriteResponse(GROUP_ID, 1, ErrorCode.NONE, 1));
+  }
+
+  @Test
+  void refusesHeldWriteWhenTheTakeoverDoesNotEnd() {
+    fixture.simulator.getNetwork().isolateHost("node1");
+    fixture.appointLeader(1);
+    fixture.runForMillis(10);
+    assertThat(producer.sendAndWait(producer.createWrite("a")).error())
+        .isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
   void refusesWritesWithoutQuorum() {
     producer.commitValues("first");
     fixture.simulator.getNetwork().isolateHost("node0");

@@ -72,6 +72,20 @@ class FetchSessionTest {
   }
 
   @Test
+  void completesAWaitingFetchThatBlocksAMetadataRequest() {
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0);
+    consumer.maxWaitMillis = 300_000;
+    CompletableFuture<Void> fetch = consumer.startFetch();
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(fetch).isNotDone();
+
+    consumer.requestMetadata();
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(fetch).isCompleted();
+  }
+
+  @Test
   void closesConnectionsWhoseUnreadResponsesExhaustTheMemory() {
     fixture.commitRecords(0, 1, LARGE_VALUE_BYTES);
     fixture.limitResponseMemory(4 * LARGE_VALUE_BYTES);

@@ -14,6 +14,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -79,6 +80,15 @@ final class SimulatedConsumer implements KafkaTransport {
         bytes ->
             advancePositions(
                 (FetchResponse) AbstractResponse.parseResponse(bytes, header), version));
+  }
+
+  /** Sends a Metadata request, whose response is ignored. */
+  void requestMetadata() {
+    MetadataRequest request = MetadataRequest.Builder.allTopics().build();
+    ByteBuffer frame =
+        request.serializeWithHeader(
+            new RequestHeader(ApiKeys.METADATA, request.version(), "test", 2));
+    fixture.nodeLoop.execute(() -> connection.receiveRequest(frame));
   }
 
   private void advancePositions(FetchResponse fetched, short version) {
