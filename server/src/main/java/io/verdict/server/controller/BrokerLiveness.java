@@ -48,6 +48,7 @@ final class BrokerLiveness {
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final Runnable changeListener;
+  private final long heartbeatIntervalNanos;
   private final long minTimeoutNanos;
   private final long startNanos;
   private final Map<Integer, BrokerSession> sessions = new TreeMap<>();
@@ -68,6 +69,7 @@ final class BrokerLiveness {
     this.loop = loop;
     this.metadata = metadata;
     this.changeListener = changeListener;
+    heartbeatIntervalNanos = config.heartbeatInterval().toNanos();
     minTimeoutNanos = config.brokerTimeout().toNanos();
     startNanos = loop.getActiveNanos();
   }
@@ -110,6 +112,13 @@ final class BrokerLiveness {
     return session != null
         && session.isHealthy()
         && loop.getActiveNanos() - session.healthySinceNanos >= durationNanos;
+  }
+
+  /** Returns whether a broker that is still up has missed a heartbeat. */
+  boolean isAnyBrokerLate() {
+    long nowNanos = loop.getActiveNanos();
+    return listUpSessions().stream()
+        .anyMatch(session -> nowNanos - session.lastHeartbeatNanos > 2 * heartbeatIntervalNanos);
   }
 
   /** Gives brokers time to reconnect to a controller that was cut off until it was elected. */

@@ -32,7 +32,13 @@ final class LeaderSelector {
   private static final long SETTLE_NANOS = SECONDS.toNanos(3);
 
   private static final long MAX_QUORUM_BACKOFF_NANOS = SECONDS.toNanos(8);
-  private static final int MAX_PLANNED_MOVES_PER_BROKER = 4;
+  private static final int MAX_PLANNED_MOVES_PER_BROKER = 32;
+
+  /**
+   * Each batch of returning leaderships makes Java consumers refresh their metadata. Frequent
+   * refreshes back off for up to 1 s, and may then go to a paused broker and wait for it.
+   */
+  private static final long RETURN_INTERVAL_NANOS = SECONDS.toNanos(4);
 
   private enum Reason {
     LEADER_DOWN,
@@ -53,6 +59,8 @@ final class LeaderSelector {
   private final long preferredLeaderDelayNanos;
   private final Int2IntCounterMap leaderCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
+  private long nextReturnNanos;
+  private boolean isReturnDue;
 
   LeaderSelector(
       Clock clock,
@@ -71,6 +79,7 @@ final class LeaderSelector {
   List<Change> selectLeaders(boolean balance) {
     leaderCounts.clear();
     plannedMoveCounts.clear();
+    isReturnDue = clock.getActiveNanos() >= nextReturnNanos && !liveness.isAnyBrokerLate();
     metadata
         .getPartitions()
         .forEach(partition -> leaderCounts.incrementAndGet(partition.leaderId()));
@@ -79,6 +88,9 @@ final class LeaderSelector {
     for (PartitionMetadata partition : metadata.getPartitions()) {
       Appointment appointment = findAppointment(partition, balance);
       if (appointment != null) {
+        if (appointment.reason == Reason.PREFERRED_LEADER) {
+          nextReturnNanos = clock.getActiveNanos() + RETURN_INTERVAL_NANOS;
+        }
         NodeIdentity leader = appointment.broker.identity;
         changes.setLeader(
             partition.groupId(),
@@ -167,7 +179,8 @@ final class LeaderSelector {
     }
     boolean leaderIsLeaving = !NodeIds.contains(targetNodeIds, partition.leaderId());
     if (!leaderIsLeaving
-        && clock.getActiveNanos() < states.getState(partition).earliestReturnNanos) {
+        && (!isReturnDue
+            || clock.getActiveNanos() < states.getState(partition).earliestReturnNanos)) {
       return null;
     }
     for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {

@@ -90,6 +90,20 @@ class FailoverTest {
   }
 
   @Test
+  void returnsLeadershipsInBatchesThatAreSecondsApart() {
+    ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(120);
+    cluster.getNode(BROKER_ID).process.pauseFor(ofSeconds(10));
+    cluster.runUntil(() -> hasFailedOver(cluster));
+    cluster.simulator.runFor(ofSeconds(30));
+    cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > 0);
+    long firstBatchCount = cluster.countLeaderships(BROKER_ID);
+
+    assertThat(cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > firstBatchCount))
+        .isGreaterThan(ofSeconds(3));
+    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(40);
+  }
+
+  @Test
   void keepsLeadersWhenControllersPause() {
     ControllerCluster cluster = startCluster(1);
     long version = cluster.getMetadata().getVersion();
