@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
-import io.verdict.client.VerdictAdmin;
 import io.verdict.client.TopicDescription;
+import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;

@@ -178,8 +178,7 @@ final class FetchSession {
     completeFetchIfReady();
     if (fetch == started && !started.isExpired) {
       started.timer =
-          loop.getEventLoop()
-              .schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), this::endWait);
+          loop.getEventLoop().schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), this::endWait);
     }
   }
 

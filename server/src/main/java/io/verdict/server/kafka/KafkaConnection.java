@@ -191,15 +191,15 @@ public final class KafkaConnection {
   }
 
   private static boolean hasApiKey(ByteBuffer frame, ApiKeys apiKey) {
-    return frame.remaining() >= Short.BYTES
-        && frame.getShort(frame.position()) == apiKey.id;
+    return frame.remaining() >= Short.BYTES && frame.getShort(frame.position()) == apiKey.id;
   }
 
   private void startRequest(ByteBuffer frame) {
     int sizeBytes = frame.remaining();
     KafkaRequest request = null;
     try {
-      int maxBytes = hasApiKey(frame, ApiKeys.PRODUCE) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
+      int maxBytes =
+          hasApiKey(frame, ApiKeys.PRODUCE) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
       if (sizeBytes > maxBytes) {
         throw new InvalidRequestException(
             "Request of %d bytes exceeds the limit of %d".formatted(sizeBytes, maxBytes));
