@@ -102,7 +102,6 @@ final class AnswerChecker {
     long detectionStartNanos = beginNanos - TimeLimits.QUORUM_LOSS_DETECTION_NANOS;
     QuorumLoss loss = facts.findQuorumLoss(detectionStartNanos, deadlineNanos);
     if (loss == null
-        || !facts.isBefore(loss.visibleNanos(), detectionStartNanos)
         || facts.hasOutage(attempt.begin.producer(), detectionStartNanos, deadlineNanos)) {
       return;
     }

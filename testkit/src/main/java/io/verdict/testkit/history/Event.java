@@ -135,15 +135,8 @@ public sealed interface Event {
   /**
    * Until {@code endNanos}, a majority of the controllers was <em>certainly</em> down. It implies a
    * {@link Disruption}.
-   *
-   * @param visibleNanos when every message from before the loss has arrived, so that a client can
-   *     notice it
    */
-  record QuorumLoss(long timeNanos, long endNanos, long visibleNanos) implements Event {
-    public QuorumLoss(long timeNanos, long endNanos) {
-      this(timeNanos, endNanos, timeNanos);
-    }
-  }
+  record QuorumLoss(long timeNanos, long endNanos) implements Event {}
 
   /** How the application means to end a checkout. The order is part of the file format. */
   enum Intent {

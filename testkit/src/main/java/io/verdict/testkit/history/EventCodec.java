@@ -129,7 +129,7 @@ final class EventCodec implements RowCodec<Event> {
           .putLong(QUORUM_LOSS)
           .putTime(loss.timeNanos())
           .putTime(loss.endNanos())
-          .putTime(loss.visibleNanos());
+          .putTime(loss.timeNanos()); // Format version 1 has an unused third time.
     } else {
       throw new IllegalArgumentException("Event has no encoding: " + event);
     }
@@ -186,7 +186,11 @@ final class EventCodec implements RowCodec<Event> {
       case PRODUCER_OUTAGE ->
           new ProducerOutage(decoder.getTime(), decoder.getTime(), decoder.getInt());
       case DISRUPTION -> new Disruption(decoder.getTime(), decoder.getTime());
-      case QUORUM_LOSS -> new QuorumLoss(decoder.getTime(), decoder.getTime(), decoder.getTime());
+      case QUORUM_LOSS -> {
+        QuorumLoss loss = new QuorumLoss(decoder.getTime(), decoder.getTime());
+        decoder.getTime();
+        yield loss;
+      }
       default -> throw new IllegalArgumentException("Unknown event type " + type);
     };
   }
