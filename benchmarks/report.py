@@ -2,15 +2,17 @@
 
 import json
 import math
+import statistics
 from collections import defaultdict, namedtuple
 from xml.sax.saxutils import escape
 
-System = namedtuple("System", "label driver color")
+# Each producer count gave its system the highest rate; see journal/kafka-comparison.md.
+System = namedtuple("System", "label driver producer_count color")
 SYSTEMS = {
-    "kafka": System("Kafka", "apache_kafka", "#d55e00"),
-    "verdict-stock": System("Verdict, stock producers", "kafka_producer", "#009e73"),
-    "kafka-fsync": System("Kafka with fsync", "apache_kafka", "#cc79a7"),
-    "verdict": System("Verdict, native client", "native", "#0072b2"),
+    "kafka": System("Kafka", "apache_kafka", 150, "#d55e00"),
+    "verdict-stock": System("Verdict, stock producers", "kafka_producer", 1800, "#009e73"),
+    "kafka-fsync": System("Kafka with fsync", "apache_kafka", 600, "#cc79a7"),
+    "verdict": System("Verdict, native client", "native", 600, "#0072b2"),
 }
 
 # The charts draw longer latencies, and failed checkouts, at this value.
@@ -45,6 +47,40 @@ def format_table(runs):
                  "passed" if result["passed"] else "FAILED"]
         lines.append("| " + " | ".join(cells) + " |")
     return "\n".join(lines)
+
+
+def format_peak_summary(runs):
+    """Returns a line per system: the median and range of its peak runs at its best producer count."""
+    reports = defaultdict(lambda: defaultdict(list))
+    for run in runs:
+        if run["experiment"] == "peak":
+            reports[run["system"]][run["producer_count"]].append(run["report"])
+    lines = []
+    kafka_rate = None
+    for system in (system for system in SYSTEMS if system in reports):
+        producer_count, results = max(reports[system].items(), key=lambda item: get_median_rate(item[1]))
+        rate = get_median_rate(results)
+        if system == "kafka":
+            kafka_rate = rate
+        lines.append(", ".join([
+            f"{SYSTEMS[system].label}: {format_range([result['commit_rate'] for result in results])} txn/s",
+            *([f"{rate / kafka_rate:.2f} x Kafka"] if kafka_rate else []),
+            f"p99 {format_range([get_latency(result, 'p99') for result in results])} ms",
+            f"{format_range([result['server_cpu']['micros_per_transaction'] for result in results])} server µs/txn",
+            f"{producer_count} producers",
+            f"{sum(result['outcomes']['failed'] for result in results)} failed",
+            f"{sum(result['passed'] for result in results)}/{len(results)} checks passed"]))
+    return "\n".join(lines)
+
+
+def get_median_rate(results):
+    return statistics.median(result["commit_rate"] for result in results)
+
+
+def format_range(values):
+    numbers = [float(value) for value in values]
+    median = f"{statistics.median(numbers):,.0f}"
+    return median if len(numbers) == 1 else f"{median} ({min(numbers):,.0f}-{max(numbers):,.0f})"
 
 
 def write_charts(directory, runs):

@@ -53,7 +53,6 @@ final class KafkaDriver implements Driver {
         ProducerConfig.TRANSACTION_TIMEOUT_CONFIG,
         (int) workload.checkouts().transactionTimeout().toMillis());
     config.put(ProducerConfig.LINGER_MS_CONFIG, 0);
-    config.put(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 1);
     config.put(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
     config.putAll(workload.producers().properties());
     SerialProducer producer = new SerialProducer(config);
