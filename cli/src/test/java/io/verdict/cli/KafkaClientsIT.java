@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import io.verdict.client.VerdictAdmin;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -173,6 +175,25 @@ class KafkaClientsIT {
               () -> producer.send(new ProducerRecord<>("large", "x".repeat(2 << 20))).get())
           .hasCauseInstanceOf(RecordTooLargeException.class)
           .hasMessageContaining("max.message.bytes");
+    }
+  }
+
+  /** The new partition lacks the producer's sequence state, as after its expiration. */
+  @Test
+  void keepsTheOrderOfAnIdempotentProducerWhoseTopicWasRecreated() throws Exception {
+    clients.createTopic("recreated", 1);
+    List<String> expected = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
+    try (KafkaProducer<String, String> producer = clients.openProducer(Map.of("batch.size", 100));
+        VerdictAdmin admin = cluster.openAdmin()) {
+      producer.send(new ProducerRecord<>("recreated", "deleted")).get();
+      admin.deleteTopic("recreated");
+      TopicPartition partition = clients.createTopic("recreated", 1).get(0);
+      clients.waitForEndOffset(partition, 0);
+      for (String value : expected) {
+        var unused = producer.send(new ProducerRecord<>("recreated", value));
+      }
+
+      assertThat(getValues(clients.readPartition(partition, expected.size()))).isEqualTo(expected);
     }
   }
 

@@ -130,10 +130,7 @@ final class PartitionLeader {
       // A stock client retries OVERLOADED, and expiration makes room for it.
       request.refuse(
           request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
-    } else if (request.sequence() == request.lowestPendingSequence()
-        || (previous == null
-            && request.kind() == WriteKind.IDEMPOTENT
-            && state.hasExpiredProducers())) {
+    } else if (request.sequence() == request.lowestPendingSequence()) {
       appendWrite(request, request.sequence(), null);
     } else {
       request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);

@@ -48,8 +48,13 @@ public final class WriteHandler {
    * Kafka's sequence rules: a gap is OUT_OF_ORDER_WRITE, an older epoch is PRODUCER_FENCED, and a
    * sequence older than the known ones is WRITE_REJECTED. A malformed batch is INVALID_REQUEST, and
    * {@link RecordBatches#validateBatch} names its defect.
+   *
+   * @param recoversFromGap whether the client answers OUT_OF_ORDER_WRITE with a new epoch. Any other
+   *     client may continue its sequence once producers have expired, although an unknown producer's
+   *     batch may then overtake its predecessor
    */
-  public void appendKafkaBatch(int groupId, byte[] batch, WriteCallback onComplete) {
+  public void appendKafkaBatch(
+      int groupId, byte[] batch, boolean recoversFromGap, WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
     Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
     if (partition == null) {
@@ -61,13 +66,18 @@ public final class WriteHandler {
     int sequence = header.getInt(RecordBatches.BASE_SEQUENCE);
     WriteKind kind = producerId == NO_PRODUCER_ID ? WriteKind.PLAIN : WriteKind.IDEMPOTENT;
     TransactionId producer = new TransactionId(~producerId, epoch, 0, 0);
-    WriteRequest request = new WriteRequest(kind, producer, sequence, 0, 0, batch, callback);
+    PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
+    SequenceState previous = leader.getSequenceState(producer.producerId());
+    boolean maySkipSequences =
+        previous == null && !recoversFromGap && partition.getState().hasExpiredProducers();
+    WriteRequest request =
+        new WriteRequest(
+            kind, producer, sequence, maySkipSequences ? sequence : 0, 0, batch, callback);
     if (RecordBatches.isTransactional(batch)
         || (kind == WriteKind.IDEMPOTENT && (producerId < 0 || epoch < 0 || sequence < 0))) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
-      leader.handleWrite(request, leader.getSequenceState(producer.producerId()));
+      leader.handleWrite(request, previous);
     }
   }
 

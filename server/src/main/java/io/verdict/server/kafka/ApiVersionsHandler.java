@@ -14,6 +14,7 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
   private static final String TRANSACTION_FEATURE = "transaction.version";
 
   private static final short TRANSACTION_VERSION = 2;
+  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
 
   private final KafkaLoop loop;
 
@@ -23,6 +24,7 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, ApiVersionsRequestData data) {
+    request.getConnection().setJavaClient(data.clientSoftwareName().equals(JAVA_CLIENT_NAME));
     ApiVersionsResponseData response = createResponse().setFinalizedFeaturesEpoch(0);
     response
         .supportedFeatures()

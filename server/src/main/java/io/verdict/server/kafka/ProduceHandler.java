@@ -44,6 +44,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     ProduceResponseData response = new ProduceResponseData();
     PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));
     String principal = request.getConnection().getPrincipal();
+    boolean isJavaClient = request.getConnection().isJavaClient();
     for (TopicProduceData topic : data.topicData()) {
       TopicProduceResponse topicResponse =
           new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -64,7 +65,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         } else {
           loop.callGroupLoop(
               groupId,
-              (owner, reply) -> appendBatch(owner, groupId, batch, principal, reply),
+              (owner, reply) -> appendBatch(owner, groupId, batch, principal, isJavaClient, reply),
               callback);
         }
       }
@@ -105,7 +106,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   }
 
   private static void appendBatch(
-      KafkaLoop owner, int groupId, byte[] batch, String principal, Consumer<Result> callback) {
+      KafkaLoop owner, int groupId, byte[] batch, String principal, boolean isJavaClient, Consumer<Result> callback) {
     Broker broker = owner.getBroker();
     if (broker == null) {
       callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
@@ -121,7 +122,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
                   : convertError(owner, groupId, batch, error));
         };
     if (!RecordBatches.isTransactional(batch)) {
-      broker.getWriteHandler().appendKafkaBatch(groupId, batch, onWrite);
+      broker.getWriteHandler().appendKafkaBatch(groupId, batch, /* recoversFromGap= */ isJavaClient, onWrite);
       return;
     }
     KafkaProducerId producer = KafkaProducerId.decodeId(RecordBatches.getProducerId(batch));

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** The writes of Kafka producers and of the group coordinator. */
 class KafkaWriteTest {
   private BrokerFixture fixture = new BrokerFixture();
+  private boolean recoversFromGap = true;
 
   private record Result(ErrorCode error, long baseOffset) {}
 
@@ -94,6 +95,17 @@ class KafkaWriteTest {
 
     assertThat(fixture.getLeader().getState().sequences.getSize()).isEqualTo(1);
     assertThat(appendBatch(newProducerBatch)).isEqualTo(new Result(ErrorCode.NONE, 6));
+  }
+
+  @Test
+  void expiredProducerContinuesItsSequenceOnlyIfItCannotRecoverFromGap() {
+    appendIdempotent(0, 0, "a");
+    fixture.getLeader().getState().dropProducer(new ProducerEpoch(~5L, 0));
+
+    assertThat(appendIdempotent(0, 1, "b").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
+    recoversFromGap = false;
+    assertThat(appendIdempotent(0, 1, "b")).isEqualTo(new Result(ErrorCode.NONE, 1));
+    assertThat(appendIdempotent(0, 3, "d").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
   }
 
   @Test
@@ -190,7 +202,7 @@ class KafkaWriteTest {
   }
 
   private Result appendBatch(byte[] batch) {
-    return callWriter(callback -> getWriteHandler().appendKafkaBatch(GROUP_ID, batch, callback));
+    return callWriter(callback -> getWriteHandler().appendKafkaBatch(GROUP_ID, batch, recoversFromGap, callback));
   }
 
   private Result appendTransactional(int transactionSequence, int sequence, String value) {
