@@ -87,6 +87,24 @@ Three runs before these are void: the shell that started them exited while a nod
 node shut down, and later faults then left partitions without a quorum. One of them had classic
 groups with 45 s sessions; it lost nothing, but a reader waited for 84 s.
 
+### Stock producers that fell behind
+
+Once each EndTxn was repeated, the workload's 100 stock producers reached 158 of 199 arrivals a second, and 790
+checkouts expired in their queues. That is arithmetic. A transaction has six round trips of 50 ms on average, waits
+for the slowest of three writes and for fsync stalls, and stops whenever a broker is paused. A closed loop of 100
+producers reached 159/s with a median commit of 499 ms. The workload now has 300 producers for the same rate, and they
+keep the client's default backoff.
+
+| Groups | Seed | Arrivals/s | Commits/s | Committed | Rejoins | Aborted without a quorum | History check |
+|---|---|---|---|---|---|---|---|
+| classic | 1 | 199 | 201 | 26,557 | 26 | 15 | passed |
+| classic | 2 | 202 | 201 | 26,377 | 26 | 580 | passed |
+| KIP-848 | 3 | 200 | 199 | 26,646 | 21 | 84 | passed |
+| KIP-848 | 4 | 199 | 199 | 26,428 | 22 | 195 | passed |
+
+These five clusters of 3 controllers and 4 brokers shared one machine, so a killed node needed up to 21 s to serve again.
+Each burst of aborts followed a fault that came within 10 s of a kill and so took a second replica. None of those had committed.
+
 ## Failures
 
 - Every KIP-848 join failed with `UNKNOWN_SERVER_ERROR`: the library sorts the list of racks that

@@ -48,9 +48,16 @@ The same race after some records were acknowledged was first answered with a not
 | Guess from the time between the last acknowledgement and EndTxn | Misses `send(a).get(); send(b); commit()`, where the sender has just woken the application |
 | **Fail the first EndTxn with `CONCURRENT_TRANSACTIONS` (chosen)** | The retry is dequeued in a later iteration, whose check for batches follows the application's call |
 
-The price is a round trip without a disk write, and the client's sleep of `retry.backoff.ms`. Every path that requeues a request sets that sleep, so no response avoids it. With the default of 100 ms a producer commits fewer than 10 times a second; the manual says to set 1 ms. `COORDINATOR_NOT_AVAILABLE` is delayed by 100 ms so that such producers do not flood a cluster without a quorum. `kafka.end.txn.retry=false` is the old behaviour, for producers that flush.
+The price is a round trip without a disk write, and the client's sleep of `retry.backoff.ms`. Every path that requeues a request sets that sleep, so no response avoids it. With the default of 100 ms a producer commits fewer than 10 times a second; the manual says to set 10 ms ([why not 1 ms](kafka-comparison.md)). `COORDINATOR_NOT_AVAILABLE` is delayed by 100 ms so that such producers do not flood a cluster without a quorum. `kafka.end.txn.retry=false` is the old behaviour, for producers that flush.
 
-With the retry, one run of `workloads/rebalances` with stock producers (3 controllers, 4 brokers, 12 shared cores) passed its history check with 25,819 transactions. Its 100 serial producers reached only 158 of 199 arrivals per second under that profile's network delays, and 790 checkouts failed; the earlier runs in `consumer-groups.md` kept up. The retry adds one delayed round trip to each transaction, but its share was not separated from the machine's load.
+A second reading of the 4.4 source found no way around the sleep. `reenqueue`, `retry` and a disconnection all mark the request, a FindCoordinator in between does not clear the mark, and only AddPartitionsToTxn, which V2 does not send, has a shorter backoff. While EndTxn is in flight the sender writes nothing, so the broker cannot see a waiting record either. After a successful response it is too late, because `commitTransaction` returns.
+
+The race is not rare. One checkout of a fault-free run with `kafka.end.txn.retry=false` had thrown `TransactionAbortableException`, and the load generator does not flush. To reproduce it, 200 unmodified producers on 8 shared cores committed three records each in a loop for 70 s:
+
+| `kafka.end.txn.retry` | Commits | Exceptions | Partial commits |
+|---|---|---|---|
+| `false` | 354,124 | 7, each after 2.8 to 3.0 s and with no record written: the deferred commit's abort | 0 |
+| `true` | 280,387 | 0 | 0 |
 
 ## Bug: one request stalled a broker
 
@@ -77,3 +84,5 @@ Every Java producer is idempotent by default and has a new id, so short-lived on
 | **Every replica samples its log end, and a partition with over 10,000 producers uses 10 minutes (chosen)** | no format change. A restart forgets the samples, but the short period then bounds the table |
 
 A partition now sustains about 65 new producers a second (100,000 in 25 minutes), and its refusal is retriable. No test had covered expiration.
+
+A partition cannot tell an expired producer from a new one whose first batch was lost, and accepted any first sequence once any producer had expired. A pipelined second batch could then overtake the first at a change of leader. The Java client handles a refusal correctly in both cases: it retries if an earlier batch is outstanding, and otherwise starts a new epoch. librdkafka treats the second case as fatal. So the broker refuses the gap if ApiVersions named the Java client, and otherwise behaves like Kafka.

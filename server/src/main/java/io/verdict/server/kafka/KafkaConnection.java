@@ -50,6 +50,7 @@ public final class KafkaConnection {
   private @Nullable FetchSession fetchSession;
   private @Nullable ClientAuthentication authentication;
   private @Nullable EndTxnRequestData lastEndTxn;
+  private boolean isJavaClient;
   private boolean hasRecentActivity;
   private boolean isProcessing;
   private boolean isClosed;
@@ -150,6 +151,15 @@ public final class KafkaConnection {
       fetchSession = new FetchSession(loop, this::closeIfUnwritable);
     }
     return fetchSession;
+  }
+
+  /** Returns whether the client named Apache Kafka's Java library in its ApiVersions request. */
+  boolean isJavaClient() {
+    return isJavaClient;
+  }
+
+  void setJavaClient(boolean isJavaClient) {
+    this.isJavaClient = isJavaClient;
   }
 
   /** Returns whether {@code endTxn} repeats the previous EndTxn of this connection. */
