@@ -49,9 +49,9 @@ public final class WriteHandler {
    * sequence older than the known ones is WRITE_REJECTED. A malformed batch is INVALID_REQUEST, and
    * {@link RecordBatches#validateBatch} names its defect.
    *
-   * @param recoversFromGap whether the client answers OUT_OF_ORDER_WRITE with a new epoch. Any other
-   *     client may continue its sequence once producers have expired, although an unknown producer's
-   *     batch may then overtake its predecessor
+   * @param recoversFromGap whether the client answers OUT_OF_ORDER_WRITE with a new epoch. Any
+   *     other client may continue its sequence once producers have expired, although an unknown
+   *     producer's batch may then overtake its predecessor
    */
   public void appendKafkaBatch(
       int groupId, byte[] batch, boolean recoversFromGap, WriteCallback onComplete) {

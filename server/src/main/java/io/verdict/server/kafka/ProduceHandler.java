@@ -106,7 +106,12 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   }
 
   private static void appendBatch(
-      KafkaLoop owner, int groupId, byte[] batch, String principal, boolean isJavaClient, Consumer<Result> callback) {
+      KafkaLoop owner,
+      int groupId,
+      byte[] batch,
+      String principal,
+      boolean isJavaClient,
+      Consumer<Result> callback) {
     Broker broker = owner.getBroker();
     if (broker == null) {
       callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
@@ -122,7 +127,9 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
                   : convertError(owner, groupId, batch, error));
         };
     if (!RecordBatches.isTransactional(batch)) {
-      broker.getWriteHandler().appendKafkaBatch(groupId, batch, /* recoversFromGap= */ isJavaClient, onWrite);
+      broker
+          .getWriteHandler()
+          .appendKafkaBatch(groupId, batch, /* recoversFromGap= */ isJavaClient, onWrite);
       return;
     }
     KafkaProducerId producer = KafkaProducerId.decodeId(RecordBatches.getProducerId(batch));

@@ -202,7 +202,8 @@ class KafkaWriteTest {
   }
 
   private Result appendBatch(byte[] batch) {
-    return callWriter(callback -> getWriteHandler().appendKafkaBatch(GROUP_ID, batch, recoversFromGap, callback));
+    return callWriter(
+        callback -> getWriteHandler().appendKafkaBatch(GROUP_ID, batch, recoversFromGap, callback));
   }
 
   private Result appendTransactional(int transactionSequence, int sequence, String value) {
