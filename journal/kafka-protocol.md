@@ -81,8 +81,8 @@ Every Java producer is idempotent by default and has a new id, so short-lived on
 | The batches' timestamps, as in Kafka | the application sets them, and a wrong one expires a producer that is still retrying |
 | A replicated clock | new entry and snapshot formats, and entries in idle partitions |
 | Evict the oldest producer when the table is full | no minimum age, so a burst of producers could cause a duplicate |
-| **Every replica samples its log end, and a partition with over 10,000 producers uses 10 minutes (chosen)** | no format change. A restart forgets the samples, but the short period then bounds the table |
+| **Every replica samples its log end, and a partition with over 50,000 producers uses 10 minutes (chosen)** | no format change. A restart forgets the samples, but the short period then bounds the table |
 
-A partition now sustains about 65 new producers a second (100,000 in 25 minutes), and its refusal is retriable. No test had covered expiration.
+A partition now sustains about 65 new producers a second (100,000 in 25 minutes), and its refusal is retriable. The first threshold, 10,000, gave up duplicate detection for clients with an unbounded delivery timeout while the table was nearly empty. No test had covered expiration.
 
 A partition cannot tell an expired producer from a new one whose first batch was lost, and accepted any first sequence once any producer had expired. A pipelined second batch could then overtake the first at a change of leader. The Java client handles a refusal correctly in both cases: it retries if an earlier batch is outstanding, and otherwise starts a new epoch. librdkafka treats the second case as fatal. So the broker refuses the gap if ApiVersions named the Java client, and otherwise behaves like Kafka.

@@ -11,8 +11,8 @@ final class IdempotentExpiration {
   /** Twice librdkafka's default delivery timeout, and five times that of the Java client. */
   private static final long SHORT_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  /** The short idle time applies from this fraction of the producer limit. */
-  private static final int SHORT_IDLE_LIMIT_DIVISOR = 20;
+  /** The short idle time applies from half of the limit on idempotent producers. */
+  private static final int SHORT_IDLE_LIMIT_DIVISOR = 4;
 
   private final OffsetSampler normalSampler;
   private final OffsetSampler shortSampler = new OffsetSampler(SHORT_IDLE_NANOS);
