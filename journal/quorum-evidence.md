@@ -33,5 +33,6 @@ Both are lower bounds on the client's own clock. A new leader still announces it
 | Idle, 6,000 clients | 1, because the controller asks for a longer interval | 12,000/s, and it sends 6,000 instead of 15,000 |
 | Committing on every shard of that controller | 0.55 | 6,600/s, and it sends 3,300 |
 
-The costs: a committing producer notices a metadata source that is behind up to 1.5 s later, and a client needs
-controllers that know `Poll`. Nodes keep the periodic announcements, so that they can be upgraded in any order.
+The costs: a committing producer notices a metadata source that is behind up to 1.5 s later, and a producer needs
+controllers that know `Poll`. Nodes and admin clients keep the periodic announcements. The first version made admin
+clients poll too, which would have broken `verdict health` and HTTP resolutions during a rolling upgrade.

@@ -136,7 +136,7 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     cluster =
         new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.CLIENT);
     cluster.addListener(this);
-    requests = new RequestTable<>(loop, cluster, config);
+    requests = new RequestTable<>(loop, cluster, config, ResendTimer.ADMIN_RESEND_RATE);
     timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
   }
 

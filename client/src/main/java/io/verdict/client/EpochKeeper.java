@@ -45,7 +45,7 @@ final class EpochKeeper {
     this.shardCount = shardCount;
     this.onOpenResult = onOpenResult;
     transactionalId = config.getTransactionalId();
-    openRequests = new RequestTable<>(loop, view, config);
+    openRequests = new RequestTable<>(loop, view, config, ResendTimer.PRODUCER_RESEND_RATE);
   }
 
   void openEpoch() {

@@ -32,7 +32,7 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
     this.encoder = encoder;
     this.opened = opened;
     cluster =
-        new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.CLIENT);
+        new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.PRODUCER);
     cluster.addListener(this);
   }
 

@@ -123,14 +123,17 @@ final class ProducerSession implements ClusterView.Listener {
   }
 
   private void reportQuorums() {
-    boolean ready = hasEpoch && cluster.getMetadata().getVersion() > 0;
+    int unavailableCount = 0;
     for (int shard = 0; shard < shardCount; shard++) {
       int groupId = GroupIds.getShardGroupId(shard);
       registry.reportShard(
           shard, cluster.getQuorumExpiryNanos(groupId), cluster.isDiskFull(groupId));
-      ready &= cluster.hasQuorum(groupId);
+      unavailableCount += cluster.hasQuorum(groupId) ? 0 : 1;
     }
-    if (ready) {
+    if (opened.isDone() && 2 * unavailableCount > shardCount) {
+      registry.recordOutage();
+    }
+    if (hasEpoch && cluster.getMetadata().getVersion() > 0 && unavailableCount == 0) {
       opened.complete(this);
     }
   }

@@ -2,8 +2,8 @@ package io.verdict.client;
 
 /**
  * A transaction was not begun, so it has no handle and wrote nothing. This says nothing about other
- * attempts with the same idempotency key. The exception has no stack trace, because refusals are
- * frequent under overload.
+ * attempts with the same idempotency key. The exception is immutable and has no stack trace,
+ * because refusals are frequent under overload.
  */
 public final class RefusedException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -11,7 +11,7 @@ public final class RefusedException extends RuntimeException {
   private final Unknown.Reason reason;
 
   RefusedException(Unknown.Reason reason, String message) {
-    super(message, null, true, false);
+    super(message, null, false, false);
     this.reason = reason;
   }
 

@@ -26,10 +26,10 @@ final class RequestTable<K, V> {
   private final ResendTimer resendTimer;
   private final Map<K, Request<V>> requests = new LinkedHashMap<>();
 
-  RequestTable(EventLoop loop, ClusterView view, ClientConfig config) {
+  RequestTable(EventLoop loop, ClusterView view, ClientConfig config, int resendRate) {
     this.loop = loop;
     this.view = view;
-    resendTimer = new ResendTimer(loop, config, this::resendDueRequests);
+    resendTimer = new ResendTimer(loop, config, resendRate, this::resendDueRequests);
   }
 
   /** A pending request. */
@@ -38,6 +38,9 @@ final class RequestTable<K, V> {
     final int nodeId;
     final Message message;
     final V state;
+
+    /** When the request was added, or its route last changed. */
+    long routeNanos;
 
     /** Creates a request for the leader of {@code groupId}. */
     Request(int groupId, Message message, V state) {
@@ -68,13 +71,15 @@ final class RequestTable<K, V> {
   /** Sends {@code request}, which replaces any earlier one with {@code key}. */
   void addRequest(K key, Request<V> request) {
     requests.put(key, request);
-    sendRequest(request, loop.getMonotonicNanos());
+    request.routeNanos = loop.getMonotonicNanos();
+    sendRequest(request, request.routeNanos);
   }
 
   /** Adds {@code request} when a first copy of it has been sent on another path. */
   void addSentRequest(K key, Request<V> request) {
     requests.put(key, request);
-    resendTimer.recordSend(request, loop.getMonotonicNanos());
+    request.routeNanos = loop.getMonotonicNanos();
+    resendTimer.recordSend(request, request.routeNanos);
   }
 
   @Nullable Request<V> getRequest(K key) {
@@ -101,6 +106,8 @@ final class RequestTable<K, V> {
     long nowNanos = loop.getMonotonicNanos();
     for (Request<V> request : requests.values()) {
       if (filter.test(request)) {
+        request.routeNanos = nowNanos;
+        resendTimer.recordRouteChange(request);
         sendRequest(request, nowNanos);
       }
     }

@@ -82,7 +82,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     partitioner = new RecordPartitioner(view, encoder, loop.getRandom());
     writeSender = new WriteSender(loop, view, config, this);
     offsetSender = new OffsetSender(loop, view, this);
-    decisionRequests = new RequestTable<>(loop, view, config);
+    decisionRequests = new RequestTable<>(loop, view, config, ResendTimer.PRODUCER_RESEND_RATE);
     commitRouter = new CommitRouter(loop, view, decisionRequests);
   }
 
@@ -113,6 +113,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     Decision decision = status.decision();
     if (decision != null) {
       registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
+      registry.recordResponse(request.routeNanos);
       if (decision.isCommitted()) {
         view.recordCommit(request.groupId, transaction.progress.commitRequestNanos);
       }
@@ -192,6 +193,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   @Override
   public void onWriteAcknowledged(Write write, long baseOffset) {
+    registry.recordResponse(write.routeNanos);
     write.transaction.progress.setPositions(write, baseOffset);
     write.transaction.progress.pendingWriteCount--;
     advanceTransaction(write.transaction);

@@ -14,13 +14,27 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The producer state that application threads share with the event loop: what is in flight, and
  * whether more may begin. Its lock is never held while other code runs, so admission never waits.
+ *
+ * <p>Refusals are created in advance, because the first use of a class or of a string concatenation
+ * takes milliseconds.
  */
+@SuppressWarnings("StaticAssignmentOfThrowable") // They are immutable and have no stack trace.
 final class TransactionRegistry {
+  private static final RefusedException CLOSED_REFUSAL =
+      new RefusedException(Unknown.Reason.CLOSED, "The producer is closed");
+  private static final RefusedException FENCED_REFUSAL =
+      new RefusedException(
+          Unknown.Reason.FENCED, "Another producer has opened the same transactional.id");
+  private static final RefusedException CONGESTION_REFUSAL =
+      new RefusedException(
+          Unknown.Reason.OVERLOADED,
+          "Commit calls are arriving faster than the cluster completes them");
 
   private final Clock clock;
   private final UUID clusterId;
@@ -31,6 +45,9 @@ final class TransactionRegistry {
   private final AtomicLongArray quorumExpiryNanos;
   private final AtomicIntegerArray diskFullFlags;
   private final AtomicLongArray logTimesMillis;
+  private final RefusedException inFlightRefusal;
+  private final RefusedException[] noQuorumRefusals;
+  private final RefusedException[] diskFullRefusals;
 
   /** Begun and not yet decided by the shard; holding the slot until then keeps sequences dense. */
   private final Set<Transaction> transactions = new LinkedHashSet<>();
@@ -38,11 +55,12 @@ final class TransactionRegistry {
   private final Set<CommitCall> calls = new LinkedHashSet<>();
 
   private final CongestionDetector congestion = new CongestionDetector();
+  private final AdmissionWindow window = new AdmissionWindow();
   private final long[] nextSequences;
-  private long producerId;
+  private volatile long producerId;
   private int epoch;
-  private boolean fenced;
-  private boolean closed;
+  private volatile boolean fenced;
+  private volatile boolean closed;
 
   TransactionRegistry(Clock clock, ClientConfig config, UUID clusterId, int shardCount) {
     this.clock = clock;
@@ -54,25 +72,33 @@ final class TransactionRegistry {
     diskFullFlags = new AtomicIntegerArray(shardCount);
     logTimesMillis = new AtomicLongArray(shardCount);
     nextSequences = new long[shardCount];
+    inFlightRefusal =
+        new RefusedException(
+            Unknown.Reason.OVERLOADED,
+            "The producer is at its limit of max.in.flight.transactions=" + maxInFlightCount);
+    noQuorumRefusals =
+        createShardRefusals(
+            Unknown.Reason.NO_QUORUM, "State log shard %d has shown no quorum in the last 2 s");
+    diskFullRefusals =
+        createShardRefusals(
+            Unknown.Reason.DISK_FULL, "No majority of state log shard %d has free disk space");
   }
 
   /** Throws {@link RefusedException} without taking a sequence number. */
-  synchronized Transaction beginTransaction(@Nullable String key, long deadlineNanos) {
-    int shard = key == null ? Shards.getHomeShard(producerId, shardCount) : getKeyShard(key);
-    checkAvailability(shard);
-    if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
-      throw new RefusedException(
-          Unknown.Reason.OVERLOADED,
-          "The producer is at its limit of max.in.flight.transactions=" + maxInFlightCount);
+  Transaction beginTransaction(@Nullable String key, long deadlineNanos) {
+    throwIfRefused(findOutage(selectShard(key)));
+    synchronized (this) {
+      int shard = selectShard(key);
+      throwIfRefused(findOutage(shard));
+      throwIfRefused(findOverload());
+      return addTransaction(shard, key, deadlineNanos);
     }
-    if (!calls.isEmpty()
-        && congestion.isCongested(
-            calls.size(), calls.iterator().next().startNanos, clock.getMonotonicNanos())) {
-      throw new RefusedException(
-          Unknown.Reason.OVERLOADED,
-          "Commit calls are arriving faster than the cluster completes them");
-    }
-    return addTransaction(shard, key, deadlineNanos);
+  }
+
+  /** Returns why a call with {@code key} would be refused now, or null. It reserves nothing. */
+  @Nullable RefusedException findRefusal(String key) {
+    RefusedException outage = findOutage(getKeyShard(key));
+    return outage != null ? outage : findOverload();
   }
 
   /** Admits {@code call} and begins its first attempt, or does neither. */
@@ -85,7 +111,7 @@ final class TransactionRegistry {
   /** Begins a further attempt in the slot that {@code call} has held since its first. */
   synchronized Transaction beginNextAttempt(KeyedCommitCall call) {
     int shard = getKeyShard(call.handle.key());
-    checkAvailability(shard);
+    throwIfRefused(findOutage(shard));
     return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
   }
 
@@ -102,10 +128,30 @@ final class TransactionRegistry {
     return !closed && calls.add(call);
   }
 
-  synchronized void removeCall(CommitCall call) {
-    if (calls.remove(call)) {
-      congestion.recordCompletion(clock.getMonotonicNanos());
+  synchronized void removeCall(CommitCall call, Outcome outcome) {
+    if (!calls.remove(call)) {
+      return;
     }
+    long nowNanos = clock.getMonotonicNanos();
+    congestion.recordCompletion(nowNanos);
+    if (!(outcome instanceof Unknown unknown)) {
+      window.recordSuccess(call.startNanos);
+    } else if (unknown.reason() == Unknown.Reason.TIMED_OUT
+        || unknown.reason() == Unknown.Reason.NO_QUORUM) {
+      window.recordFailure(nowNanos);
+    }
+  }
+
+  /**
+   * Records the response to a request that has had the same destination since {@code sendNanos}.
+   */
+  synchronized void recordResponse(long sendNanos) {
+    window.recordResponse(sendNanos, calls.size(), clock.getMonotonicNanos());
+  }
+
+  /** Records that most shards have no quorum, so the application may be building a backlog. */
+  synchronized void recordOutage() {
+    window.restartWindow(clock.getMonotonicNanos());
   }
 
   synchronized boolean hasCalls() {
@@ -195,24 +241,47 @@ final class TransactionRegistry {
     return Shards.getKeyShard(key, shardCount);
   }
 
-  private void checkAvailability(int shard) {
+  private int selectShard(@Nullable String key) {
+    return key == null ? Shards.getHomeShard(producerId, shardCount) : getKeyShard(key);
+  }
+
+  /** Takes no lock, so a refusal never waits for a thread that was preempted while holding it. */
+  private @Nullable RefusedException findOutage(int shard) {
     if (closed) {
-      throw new RefusedException(Unknown.Reason.CLOSED, "The producer is closed");
+      return CLOSED_REFUSAL;
     }
     if (fenced) {
-      throw new RefusedException(
-          Unknown.Reason.FENCED, "Another producer has opened the same transactional.id");
+      return FENCED_REFUSAL;
     }
     if (clock.getMonotonicNanos() >= quorumExpiryNanos.get(shard)) {
-      throw new RefusedException(
-          Unknown.Reason.NO_QUORUM,
-          "State log shard " + shard + " has shown no quorum in the last 2 s");
+      return noQuorumRefusals[shard];
     }
-    if (diskFullFlags.get(shard) != 0) {
-      throw new RefusedException(
-          Unknown.Reason.DISK_FULL,
-          "No majority of state log shard " + shard + " has free disk space");
+    return diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : null;
+  }
+
+  private synchronized @Nullable RefusedException findOverload() {
+    if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
+      return inFlightRefusal;
     }
+    long nowNanos = clock.getMonotonicNanos();
+    boolean isCongested =
+        !window.admitCall(calls.size(), nowNanos)
+            || (!calls.isEmpty()
+                && congestion.isCongested(
+                    calls.size(), calls.iterator().next().startNanos, nowNanos));
+    return isCongested ? CONGESTION_REFUSAL : null;
+  }
+
+  private static void throwIfRefused(@Nullable RefusedException refusal) {
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  private RefusedException[] createShardRefusals(Unknown.Reason reason, String format) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(shard -> new RefusedException(reason, format.formatted(shard)))
+        .toArray(RefusedException[]::new);
   }
 
   private Transaction addTransaction(int shard, @Nullable String key, long deadlineNanos) {

@@ -146,13 +146,17 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    *     call can have committed such a key
    */
   public Outcome commitRecords(String idempotencyKey, List<ProducerRecord<K, V>> records) {
-    return awaitOutcome(startKeyedCommit(idempotencyKey, records));
+    Unknown refusal = findRefusal(idempotencyKey);
+    return refusal != null ? refusal : awaitOutcome(startKeyedCommit(idempotencyKey, records));
   }
 
   /** The asynchronous form of {@link #commitRecords}. A refusal is an already completed future. */
   public CompletableFuture<Outcome> commitRecordsAsync(
       String idempotencyKey, List<ProducerRecord<K, V>> records) {
-    return startKeyedCommit(idempotencyKey, records).future;
+    Unknown refusal = findRefusal(idempotencyKey);
+    return refusal != null
+        ? CompletableFuture.completedFuture(refusal)
+        : startKeyedCommit(idempotencyKey, records).future;
   }
 
   /**
@@ -366,8 +370,20 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     return result;
   }
 
-  private CommitCall startKeyedCommit(String key, List<ProducerRecord<K, V>> records) {
+  /** Validates {@code key}, and refuses before any record is serialized. */
+  private @Nullable Unknown findRefusal(String key) {
     Limits.checkKey("idempotencyKey", key);
+    RefusedException refusal = registry.findRefusal(key);
+    return refusal == null
+        ? null
+        : new Unknown(
+            registry.createKeyHandle(key),
+            refusal.getReason(),
+            0,
+            String.valueOf(refusal.getMessage()));
+  }
+
+  private CommitCall startKeyedCommit(String key, List<ProducerRecord<K, V>> records) {
     long nowNanos = loop.getMonotonicNanos();
     KeyHandle handle = registry.createKeyHandle(key);
     KeyedCommitCall call =

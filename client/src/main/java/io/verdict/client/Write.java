@@ -14,6 +14,9 @@ final class Write {
 
   long sequence;
 
+  /** When the write was added, or its partition's route last changed. */
+  long routeNanos;
+
   /** Null once the write is acknowledged or abandoned. */
   byte @Nullable [] batch;
 

@@ -65,11 +65,13 @@ final class WriteSender {
     this.loop = loop;
     this.view = view;
     this.listener = listener;
-    resendTimer = new ResendTimer(loop, config, this::resendDueWrites);
+    resendTimer =
+        new ResendTimer(loop, config, ResendTimer.PRODUCER_RESEND_RATE, this::resendDueWrites);
   }
 
   void addWrite(Write write, long nowNanos) {
     write.sequence = Math.max(nextSequenceByGroup.get(write.groupId), 0);
+    write.routeNanos = nowNanos;
     nextSequenceByGroup.put(write.groupId, write.sequence + 1);
     Queue queue = queueByGroup.get(write.groupId);
     if (queue == null) {
@@ -114,8 +116,11 @@ final class WriteSender {
   void resendToGroup(int groupId) {
     Queue queue = queueByGroup.get(groupId);
     if (queue != null) {
+      long nowNanos = loop.getMonotonicNanos();
+      resendTimer.recordRouteChange(queue);
+      queue.writes.forEach(write -> write.routeNanos = nowNanos);
       queue.firstUnsentSequence = 0;
-      sendQueue(queue, loop.getMonotonicNanos());
+      sendQueue(queue, nowNanos);
     }
   }
 

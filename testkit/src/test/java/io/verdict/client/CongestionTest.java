@@ -3,14 +3,24 @@ package io.verdict.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.Test;
 
 class CongestionTest extends SimulatedClientFixture {
+  private static final int WARM_UP_STEP_COUNT = 3_000;
+  private static final int MEASURED_STEP_COUNT = 4_000;
+
   private final VerdictProducer<String, String> producer = openProducer(Map.of());
 
   @Test
@@ -39,6 +49,136 @@ class CongestionTest extends SimulatedClientFixture {
       startCommits(20).forEach(call -> assertThat(awaitResult(call)).isInstanceOf(Committed.class));
       runForMillis(100);
     }
+  }
+
+  @Test
+  void keepsLatencyAndThroughputAtTwiceTheCapacity() {
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    List<Long> latenciesMillis = runOpenLoop(2);
+
+    assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT / 2 * 95 / 100);
+    assertThat(Collections.max(latenciesMillis)).isLessThan(1_000);
+  }
+
+  @Test
+  void boundsTheQueueOfOneSaturatedPartition() {
+    cluster.holdFilter =
+        message ->
+            message instanceof BrokerMessage.Write write
+                && write.groupId() == GroupIds.FIRST_PARTITION;
+
+    List<Long> latenciesMillis = runOpenLoop(20);
+
+    assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT / 2 * 90 / 100);
+    assertThat(Collections.max(latenciesMillis)).isLessThan(1_500);
+  }
+
+  @Test
+  void refusesNothingDuringRepeatedStalls() {
+    for (int step = 0; step < 2_000; step++) {
+      if (step % 300 == 0) {
+        cluster.holdFilter = CommitTransaction.class::isInstance;
+      } else if (step % 300 == 120) {
+        cluster.deliverHeldRequests();
+      }
+      startCommits(1);
+      runForMillis(10);
+    }
+  }
+
+  @Test
+  void admitsTheBacklogOfAnOutageGradually() {
+    cluster.hasQuorum = false;
+    runForMillis(5_000);
+    cluster.hasQuorum = true;
+    runForMillis(1_000);
+
+    List<Integer> admittedCounts = new ArrayList<>();
+    for (int round = 0; round < 7; round++) {
+      admittedCounts.add(countAdmittedCalls("round-" + round, 1_000));
+      runForMillis(50);
+    }
+
+    assertThat(admittedCounts).startsWith(16, 32).endsWith(1_000);
+  }
+
+  @Test
+  void refusesBeforeSerializing() {
+    AtomicInteger serializedCount = new AtomicInteger();
+    Serializer<String> serializer = (topic, value) -> new byte[serializedCount.incrementAndGet()];
+    VerdictProducer<String, String> limited =
+        awaitResult(
+            VerdictProducer.openAsync(
+                Map.of("bootstrap.servers", "server:9092", "max.in.flight.transactions", 1),
+                serializer,
+                serializer,
+                loop));
+    limited.beginTransaction();
+
+    assertThat(limited.commitRecordsAsync("key", createRecords("value")).getNow(null))
+        .isInstanceOfSatisfying(
+            Unknown.class,
+            refusal -> assertThat(refusal.reason()).isEqualTo(Unknown.Reason.OVERLOADED));
+    assertThat(serializedCount).hasValue(0);
+  }
+
+  @Test
+  void resendsManyRefusedCommitsLessOften() {
+    cluster.errorInjector =
+        message -> message instanceof CommitTransaction ? ErrorCode.OVERLOADED : ErrorCode.NONE;
+    List<CompletableFuture<Outcome>> calls = startCommits(100);
+    runForMillis(2_000);
+    int earlierCount = cluster.getRequests(CommitTransaction.class).size();
+
+    runForMillis(4_000);
+
+    assertThat(cluster.getRequests(CommitTransaction.class).size() - earlierCount)
+        .isBetween(300, 500);
+    cluster.errorInjector = message -> ErrorCode.NONE;
+    calls.forEach(call -> assertThat(awaitResult(call)).isInstanceOf(Committed.class));
+  }
+
+  /**
+   * Offers 200 calls per second, of which every tenth goes to partition 0, and answers one held
+   * request per {@code stepsPerAnswer} calls. Returns the latencies after the warm-up.
+   */
+  private List<Long> runOpenLoop(int stepsPerAnswer) {
+    List<Long> latenciesMillis = new ArrayList<>();
+    for (int step = 0; step < WARM_UP_STEP_COUNT + MEASURED_STEP_COUNT; step++) {
+      if (step == WARM_UP_STEP_COUNT) {
+        latenciesMillis.clear();
+      }
+      long startNanos = loop.getMonotonicNanos();
+      int partition = simulator.getRandom().nextInt(10) == 0 ? 0 : 1;
+      var unused =
+          producer
+              .commitRecordsAsync("key-" + step, List.of(createRecord(partition, "value")))
+              .thenAccept(
+                  outcome -> {
+                    if (!isRefusal(outcome)) {
+                      latenciesMillis.add((loop.getMonotonicNanos() - startNanos) / 1_000_000);
+                    }
+                  });
+      if (step % stepsPerAnswer == 0) {
+        cluster.deliverOldestHeldRequest();
+      }
+      runForMillis(5);
+    }
+    return latenciesMillis;
+  }
+
+  private int countAdmittedCalls(String keyPrefix, int callCount) {
+    int admittedCount = 0;
+    for (int index = 0; index < callCount; index++) {
+      var call = producer.commitRecordsAsync(keyPrefix + "-" + index, createRecords("value"));
+      admittedCount += call.isDone() ? 0 : 1;
+    }
+    return admittedCount;
+  }
+
+  private static boolean isRefusal(Outcome outcome) {
+    return outcome instanceof Unknown unknown && unknown.attemptCount() == 0;
   }
 
   private List<CompletableFuture<Outcome>> startCommits(int callCount) {

@@ -125,6 +125,13 @@ final class ScriptedCluster implements ConnectionHandler {
     heldRequests.clear();
   }
 
+  /** Answers the oldest held request, if there is one, and keeps holding later ones. */
+  void deliverOldestHeldRequest() {
+    if (!heldRequests.isEmpty()) {
+      heldRequests.remove(0).run();
+    }
+  }
+
   /** Returns every request of {@code type} that has arrived, including held ones. */
   <T> List<T> getRequests(Class<T> type) {
     return requests.stream().filter(type::isInstance).map(type::cast).toList();

@@ -49,7 +49,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   /** The kind of the local process. */
   public enum Role {
     CLIENT,
-    NODE
+    NODE,
+    /** A client that polls the controllers, so that it knows the age of its quorum evidence. */
+    PRODUCER
   }
 
   /** The leader of the metadata log or of a shard, by the highest term announced. */
@@ -92,7 +94,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     this.loop = loop;
     this.role = role;
     pool = new ConnectionPool(loop, handler, new PoolOwner(), role == Role.NODE);
-    subscriptions = new ControllerSubscriptions(loop, pool, metadata, role == Role.CLIENT);
+    subscriptions = new ControllerSubscriptions(loop, pool, metadata, role == Role.PRODUCER);
     adminRequests = new PendingAdminRequests(loop, this);
     bootstrapper =
         new Bootstrapper(
@@ -132,7 +134,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   public int selectResolverId(int shardGroupId) {
     int leaderId = getLeaderId(shardGroupId);
     // Relayed commits also show the quorum of a leader that this client cannot reach.
-    boolean isReachable = role == Role.NODE || subscriptions.isResponsive(leaderId);
+    boolean isReachable = role != Role.PRODUCER || subscriptions.isResponsive(leaderId);
     return hasQuorum(shardGroupId) && isReachable
         ? leaderId
         : subscriptions.drawResponsiveId(leaderId);
@@ -178,7 +180,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.add(listener);
   }
 
-  /** Returns the monotonic time until which a client's {@link #hasQuorum} holds for a shard. */
+  /** Returns the monotonic time until which a producer's {@link #hasQuorum} holds for a shard. */
   public long getQuorumExpiryNanos(int shardGroupId) {
     return electedLeaders[shardGroupId].quorumExpiryNanos;
   }
@@ -219,13 +221,13 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       lastContactNanos = nowNanos;
       bootstrapper.requestDescription();
     }
-    if (role == Role.CLIENT && nowNanos - lastRefreshNanos > DESCRIPTION_REFRESH_NANOS) {
+    if (role != Role.NODE && nowNanos - lastRefreshNanos > DESCRIPTION_REFRESH_NANOS) {
       lastRefreshNanos = nowNanos;
       refreshDescription();
     }
     pool.checkConnections();
     subscriptions.subscribeToAll();
-    if (role == Role.CLIENT) {
+    if (role == Role.PRODUCER) {
       subscriptions.pollControllers(this::getCommitNanos);
     }
     subscriptions.checkSource();
@@ -233,11 +235,11 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   }
 
   /**
-   * A client's evidence ages while it is paused, as the promise of fast refusal requires. A node
-   * discounts its own pauses, like those of its Raft timers.
+   * A producer's evidence ages while it is paused, as the promise of fast refusal requires. Others
+   * discount their own pauses.
    */
   private long getEvidenceClockNanos() {
-    return role == Role.CLIENT ? loop.getMonotonicNanos() : loop.getActiveNanos();
+    return role == Role.PRODUCER ? loop.getMonotonicNanos() : loop.getActiveNanos();
   }
 
   private static void extendQuorum(ElectedLeader leader, long confirmationNanos) {
@@ -290,7 +292,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     subscriptions.onAnnouncement(nodeId, announcement.metadataVersion());
     // The network may have held the announcement for any time, so its arrival proves nothing.
     long creationNanos =
-        role == Role.CLIENT ? subscriptions.getAnsweredRequestNanos(nodeId) : lastContactNanos;
+        role == Role.PRODUCER ? subscriptions.getAnsweredRequestNanos(nodeId) : lastContactNanos;
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
       if (leadership.term() >= leader.term) {
@@ -364,9 +366,13 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       return description != null && description.clusterId().equals(identity.clusterId());
     }
 
+    /** A client reopens only its subscription to a controller that leads nothing. */
     @Override
     public boolean shouldReconnect(int nodeId) {
-      return isBrokerAlive(nodeId) || getControllerAddress(nodeId) != null;
+      return isBrokerAlive(nodeId)
+          || (getControllerAddress(nodeId) != null
+              && (role == Role.NODE
+                  || Arrays.stream(electedLeaders).anyMatch(leader -> leader.nodeId == nodeId)));
     }
 
     @Override
@@ -398,7 +404,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         onMetadataUpdate(update);
       } else if (message instanceof AdminResponse response) {
         adminRequests.onResponse(response);
-      } else if (message instanceof Description response && role == Role.CLIENT) {
+      } else if (message instanceof Description response && role != Role.NODE) {
         setDescription(response.description());
       } else {
         return false;

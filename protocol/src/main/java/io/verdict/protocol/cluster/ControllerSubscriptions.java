@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a subscription to every controller, and chooses the one that supplies the metadata.
  *
- * <p>A node receives periodic announcements. A client polls for them, so that it knows the maximum
- * age of each, and polls less while its commits show the same.
+ * <p>Most subscribers receive periodic announcements. A producer polls for them, so that it knows
+ * the maximum age of each, and polls less while its commits show the same.
  */
 final class ControllerSubscriptions {
   /** How long the source may be silent, or behind another controller. */

@@ -14,11 +14,22 @@ import org.agrona.collections.LongHashSet;
  * and saves the leader three packets per commit; see journal/commit-relay.md.
  */
 final class RelayAdvisor {
-  private static final int ADVICE_MILLIS = 5_000;
+  private static final int MIN_ADVICE_MILLIS = 5_000;
+
+  /** Each expiry of an advice causes a direct commit; this keeps those below 200 per second. */
+  private static final int ADVICE_MILLIS_PER_PRODUCER = 5;
+
+  private static final int MAX_ADVICE_MILLIS = 60_000;
   private static final long WINDOW_NANOS = 1_000_000_000;
 
-  /** The announcements to one producer take as many packets as two commits per second. */
-  private static final int COMMIT_RATE_PER_PRODUCER = 2;
+  /** A producer may commit on a shard less often than once per window. */
+  private static final int PRODUCER_WINDOW_COUNT = 10;
+
+  /**
+   * A producer's polls take the packets of up to two commits per second. The rest is a margin for
+   * the resends and connections of all producers after an election.
+   */
+  private static final int COMMIT_RATE_PER_PRODUCER = 4;
 
   /** With fewer brokers per controller, the packets would cost the brokers as much. */
   private static final int MIN_BROKERS_PER_CONTROLLER = 4;
@@ -27,10 +38,13 @@ final class RelayAdvisor {
   private final Clock clock;
   private final int nodeId;
   private final int thresholdRate;
-  private final RelayAdvice advice;
+  private final int shard;
+  private final int maxProducerCount;
   private final LongHashSet producerIds = new LongHashSet();
   private long windowStartNanos;
   private long commitCount;
+  private int windowCount;
+  private int previousProducerCount;
   private boolean isBusy;
 
   RelayAdvisor(LoopContext context, int shard, CoordinatorConfig config) {
@@ -38,16 +52,24 @@ final class RelayAdvisor {
     clock = context.loop();
     nodeId = context.identity().nodeId();
     thresholdRate = config.relayCommitRate();
-    advice = new RelayAdvice(shard, ADVICE_MILLIS);
+    this.shard = shard;
+    maxProducerCount = config.maxOpenProducers();
     windowStartNanos = clock.getMonotonicNanos();
   }
 
-  /** Counts a commit, and advises its producer if that sent it directly. */
-  void onCommit(long producerId, Connection requester) {
-    producerIds.add(producerId);
+  /**
+   * Counts a commit request, and advises its producer if that sent it directly. Decisions would be
+   * the wrong measure, since their rate falls when the node is overloaded.
+   */
+  void onCommitRequest(long producerId, Connection requester) {
+    if (producerIds.size() < maxProducerCount) {
+      producerIds.add(producerId);
+    }
     commitCount++;
     if (isBusy && !(requester instanceof RelayedConnection) && requester.getPeer().node() == null) {
-      requester.send(advice);
+      int durationMillis =
+          Math.max(MIN_ADVICE_MILLIS, ADVICE_MILLIS_PER_PRODUCER * getProducerCount());
+      requester.send(new RelayAdvice(shard, Math.min(durationMillis, MAX_ADVICE_MILLIS)));
     }
   }
 
@@ -56,12 +78,19 @@ final class RelayAdvisor {
     if (elapsedNanos >= WINDOW_NANOS) {
       double rate =
           countLedShards() * commitCount * 1e9 / elapsedNanos
-              + COMMIT_RATE_PER_PRODUCER * producerIds.size();
+              + COMMIT_RATE_PER_PRODUCER * getProducerCount();
       isBusy = thresholdRate == 0 || (rate >= thresholdRate && hasEnoughBrokers());
       windowStartNanos += elapsedNanos;
       commitCount = 0;
-      producerIds.clear();
+      if (++windowCount % PRODUCER_WINDOW_COUNT == 0) {
+        previousProducerCount = producerIds.size();
+        producerIds.clear();
+      }
     }
+  }
+
+  private int getProducerCount() {
+    return Math.max(previousProducerCount, producerIds.size());
   }
 
   /** The packet limit is the node's, and keys give each shard about the same rate. */

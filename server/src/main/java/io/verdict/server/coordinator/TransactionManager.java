@@ -114,6 +114,9 @@ final class TransactionManager {
   }
 
   void handleRequest(TransactionRequest request) {
+    if (request.commit()) {
+      relayAdvisor.onCommitRequest(request.id().producerId(), request.requester().connection());
+    }
     handleRequest(request, false);
   }
 
@@ -385,7 +388,6 @@ final class TransactionManager {
     pendingDecisions.remove(id);
     if (pending.request.commit()) {
       commitQueue.onCommitDecided();
-      relayAdvisor.onCommit(id.producerId(), pending.request.requester().connection());
     }
     AbortReason abortReason = decision.abortReason();
     if (abortReason == null) {

@@ -26,6 +26,8 @@ public record FaultReport(
    * @param firstRefusalMillis from the start until the first refusal
    * @param lastAdmissionMillis from the start until the last commit call that was not refused, if
    *     any was refused
+   * @param refusalP50Millis the median duration of the refused calls; the next two are its higher
+   *     percentiles
    * @param longestRefusalMillis the longest call that was refused
    * @param pendingCallCount the commit and resolve calls that were pending at the end
    * @param lastAnswerMillis from the end until the last of those calls returned
@@ -38,6 +40,9 @@ public record FaultReport(
       @Nullable Double readerReleaseMillis,
       @Nullable Double firstRefusalMillis,
       @Nullable Double lastAdmissionMillis,
+      @Nullable Double refusalP50Millis,
+      @Nullable Double refusalP99Millis,
+      @Nullable Double refusalP999Millis,
       @Nullable Double longestRefusalMillis,
       long pendingCallCount,
       @Nullable Double lastAnswerMillis,
@@ -49,6 +54,9 @@ public record FaultReport(
           + formatFigure("from the start until readers were released", readerReleaseMillis)
           + formatFigure("from the start until the first refusal", firstRefusalMillis)
           + formatFigure("from the start until the last admitted commit", lastAdmissionMillis)
+          + formatFigure("p50 of the refused calls", refusalP50Millis)
+          + formatFigure("p99 of the refused calls", refusalP99Millis)
+          + formatFigure("p99.9 of the refused calls", refusalP999Millis)
           + formatFigure("longest refused call", longestRefusalMillis)
           + formatFigure("from the end until every group had a new leader", electionMillis)
           + formatFigure(
@@ -57,7 +65,7 @@ public record FaultReport(
     }
 
     private static String formatFigure(String label, @Nullable Double millis) {
-      return millis == null ? "" : "  %,12.2f ms  %s\n".formatted(millis, label);
+      return millis == null ? "" : "  %,12.3f ms  %s\n".formatted(millis, label);
     }
   }
 

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Relates the checkouts that the checker joins to the faults that overlap them; thread-safe. */
@@ -62,6 +64,9 @@ final class FaultStatistics implements Consumer<CheckoutSummary> {
         getMaxMillis(windows, window -> window.readerRelease.get()),
         getMaxMillis(windows, window -> window.hasRefusal() ? window.firstRefusal.get() : NONE),
         getMaxMillis(windows, window -> window.hasRefusal() ? window.lastAdmission.get() : NONE),
+        getMaxMillis(windows, window -> window.getRefusalNanos(50)),
+        getMaxMillis(windows, window -> window.getRefusalNanos(99)),
+        getMaxMillis(windows, window -> window.getRefusalNanos(99.9)),
         getMaxMillis(windows, window -> window.longestRefusal.get()),
         windows.stream().mapToLong(window -> window.pendingCallCount.sum()).max().orElse(0),
         getMaxMillis(windows, window -> window.lastAnswer.get()),
@@ -86,6 +91,7 @@ final class FaultStatistics implements Consumer<CheckoutSummary> {
     final LongAccumulator lastAdmission = new LongAccumulator(Math::max, NONE);
     final LongAccumulator longestRefusal = new LongAccumulator(Math::max, NONE);
     final LongAccumulator lastAnswer = new LongAccumulator(Math::max, NONE);
+    final Histogram refusalNanos = new ConcurrentHistogram(2);
     final LongAdder pendingCallCount = new LongAdder();
 
     Window(FaultOccurrence fault) {
@@ -94,6 +100,12 @@ final class FaultStatistics implements Consumer<CheckoutSummary> {
 
     boolean hasRefusal() {
       return longestRefusal.get() != NONE;
+    }
+
+    long getRefusalNanos(double percentile) {
+      return hasRefusal()
+          ? Math.min(refusalNanos.getValueAtPercentile(percentile), longestRefusal.get())
+          : NONE;
     }
 
     String describeOccurrence() {
@@ -119,6 +131,7 @@ final class FaultStatistics implements Consumer<CheckoutSummary> {
         if (isDuringFault) {
           firstRefusal.accumulate(answer.timeNanos() - fault.startNanos());
           longestRefusal.accumulate(answer.timeNanos() - callStartNanos);
+          refusalNanos.recordValue(Math.max(0, answer.timeNanos() - callStartNanos));
         }
         return;
       }

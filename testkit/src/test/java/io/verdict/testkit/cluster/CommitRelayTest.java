@@ -10,6 +10,8 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Commits that travel through a broker while their shard is busy. */
@@ -33,6 +35,19 @@ class CommitRelayTest {
     scenario.commitTransaction(producer);
     assertThat(sentTypes).contains(CommitTransaction.class).doesNotContain(RelayedCommit.class);
     scenario.checkPromises();
+  }
+
+  @Test
+  void relaysAtALowRateIfThereAreManyProducers() {
+    Scenario scenario = startCluster(4);
+    List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(3).toList();
+
+    for (int count = 0; count < 9; count++) {
+      scenario.commitTransaction(producers.get(count % producers.size()));
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(sentTypes).contains(RelayedCommit.class);
   }
 
   @Test
