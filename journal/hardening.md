@@ -77,6 +77,21 @@ The request to log `RecoverShard` was at first a flag in the survivors' memory, 
 after the new membership committed let a fenced producer commit again. The leader now appends the
 record before that membership, so no log holds one without the other.
 
+## A rebuilt replica kept its copy for a second retention time
+
+On separate machines a rebuilt broker held 4.2 GB where its peers held 1.5 to 1.9 GB, with 90 s of
+retention. A segment ages from when its replica stored it, so a rebuild could fill a disk that was
+half full.
+
+| Option | Why not |
+|---|---|
+| Expire by record timestamps | a wrong clock or producer would delete records |
+| Send ages with entries, or the leader's base index | needs a new message, and does not help once the rebuilt replica leads |
+| **Ask the peers for their base index when the timestamps look expired** | chosen: timestamps only trigger the query, and `FetchSnapshot` already answers it |
+
+Only whole segments expire, and a copy has segments of up to 128 MiB, so each partition may still
+keep that much more. Test: `rebuiltReplicaDeletesItsCopyWhenTheOthersDo`.
+
 ## Controllers that stop together
 
 Each handed its groups to its best follower, which could be the other one, until the 3 s limit. A
@@ -95,9 +110,31 @@ about 200 MB of entries. Nodes and load shared 12 cores with other jobs. Each ro
 | killed for 45 s | 16 to 27 | 19 to 54 ms | 55 to 203 ms for 12 s, then 19 to 34 ms | 0 |
 | paused for 40 s | 44 | 117 to 179 ms | 528 and 877 ms, 223 to 334 ms for 6 s, then as before | 0 |
 
-So catching up is noticeable when there is no spare CPU. The first run includes the compilation of two
-cold JVMs, and neither separates the copy from the other jobs. It has not been measured on separate
-machines, where the returning node's own work cannot delay the others.
+Neither run separates the copy from the returning node's compilation or from the other jobs.
+
+The second experiment did. 3 controllers and 6 brokers on 15 cores took 10,000 keyed checkouts a second
+with 4 KiB orders, on 300 partitions with 25 s of retention; the load had 4 other cores. A node was
+killed, wiped, and restarted 7 s later on 3 cores of its own. A tmpfs stood in for its own disk. A
+broker installed 150 snapshots. The figures are the median of each second's p99, from two runs at
+5cdecbc and 1d75691, both with clean histories and no failed checkout. Other jobs used the remaining cores.
+
+| Returning node | Stored | Time | p99 while absent | p99 during the copy | Worst second |
+|---|---|---|---|---|---|
+| broker | 1,201 MiB | 10 s | 72 ms | 80 ms | 105 ms |
+| broker | 1,147 MiB | 8 s | 67 ms | 58 ms | 92 ms |
+| broker | 1,009 MiB | 8 s | 47 ms | 81 ms | 125 ms |
+| broker | 1,045 MiB | 8 s | 49 ms | 61 ms | 83 ms |
+| broker | 1,123 MiB | 9 s | 80 ms | 93 ms | 389 ms |
+| broker, on the others' disk | 1,140 MiB | 10 s | 36 ms | 60 ms | 72 ms |
+| controller | 100 MiB | 6 s | 33 ms | 37 ms | 92 ms |
+
+So a copy raises p99 by a factor of 0.9 to 1.7, with a median of 1.2, and not 4 to 5. Single seconds
+of 180 to 270 ms also occurred without a copy or a kill. The throttle was left alone: a lower rate
+lengthens the time with two replicas, and was not measured.
+
+One partition of 412 MiB was then reassigned on the idle cluster. Its new replica grew by 323 MiB in
+5.2 s, or 62 MiB/s, against the limit of 64. `catchesUpFromDiskAtTheConfiguredRate` checks that in
+simulated time.
 
 ## Decisions
 

@@ -169,7 +169,8 @@ public final class Partition {
 
   void runMaintenance(long nowNanos) {
     if (topicConfig != null) {
-      retention.applyRetention(nowNanos / 1_000_000, topicConfig);
+      retention.applyRetention(
+          nowNanos / 1_000_000, context.loop().getWallClockMillis(), topicConfig);
     }
     idempotentExpiration.sampleOffset(nowNanos, state.getNextOffset());
     PartitionLeader activeLeader = getLeader();

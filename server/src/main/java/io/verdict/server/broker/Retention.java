@@ -8,12 +8,22 @@ import java.util.function.Consumer;
 
 /** Deletes a replica's old segments, and tracks its log start offset. */
 final class Retention {
+  private static final int PEER_QUERIES_PER_RETENTION_TIME = 32;
+
+  /** A query postpones the peer's deletions for 5 s, so queries must leave gaps. */
+  private static final long MIN_PEER_QUERY_INTERVAL_MILLIS = 30_000;
+
   private final Partition partition;
   private final Replica replica;
   private final SegmentHeads segmentHeads;
   private long logStartOffset;
   private long lastSegmentBaseIndex = -1;
   private long lastSegmentStartMillis;
+
+  /** The highest index through which another replica is known to have deleted its entries. */
+  private long peerBaseIndex;
+
+  private long nextPeerQueryMillis = Long.MIN_VALUE;
 
   Retention(Partition partition, Replica replica, SegmentHeads segmentHeads) {
     this.partition = partition;
@@ -36,7 +46,7 @@ final class Retention {
    * Rolls the last segment if it is due. Deletes the oldest segments while they are expired, or
    * while the remaining ones hold at least the retention size.
    */
-  void applyRetention(long nowMillis, TopicConfig config) {
+  void applyRetention(long nowMillis, long wallClockMillis, TopicConfig config) {
     List<Segment> segments = List.copyOf(replica.getLog().getSegments());
     segmentHeads.trimCache(segments.get(0).baseIndex());
     loadLogStartOffset();
@@ -57,12 +67,39 @@ final class Retention {
     for (Segment segment : segments.subList(0, segments.size() - 1)) {
       remainingBytes -= segment.sizeBytes();
       boolean exceedsSize = retentionBytes >= 0 && remainingBytes >= retentionBytes;
-      if (!exceedsSize && !isExpired(segment.ageMillis(), config)) {
+      if (!exceedsSize
+          && !isExpired(segment.ageMillis(), config)
+          && segment.lastIndex() > peerBaseIndex) {
+        queryPeersIfOverdue(segments.get(excessCount + 1), nowMillis, wallClockMillis, config);
         break;
       }
       excessCount++;
     }
     deleteSegments(segments, 1, excessCount);
+  }
+
+  /**
+   * A segment's age counts from when this replica stored it, so a rebuilt replica would keep its
+   * copy for a second retention time. Record timestamps reveal that, but may be wrong. So the
+   * segment before {@code nextSegment} is deleted early only if another replica has deleted it.
+   */
+  private void queryPeersIfOverdue(
+      Segment nextSegment, long nowMillis, long wallClockMillis, TopicConfig config) {
+    if (config.retentionMillis() < 0 || nowMillis < nextPeerQueryMillis) {
+      return;
+    }
+    readHead(
+        nextSegment,
+        head -> {
+          if (isExpired(wallClockMillis - head.maxTimestamp(), config)) {
+            nextPeerQueryMillis =
+                nowMillis
+                    + Math.max(
+                        MIN_PEER_QUERY_INTERVAL_MILLIS,
+                        config.retentionMillis() / PEER_QUERIES_PER_RETENTION_TIME);
+            replica.requestPeerBaseIndexes(index -> peerBaseIndex = Math.max(peerBaseIndex, index));
+          }
+        });
   }
 
   /** The last segment also rolls at the retention time, because only whole segments expire. */

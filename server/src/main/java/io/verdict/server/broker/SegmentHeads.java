@@ -24,8 +24,8 @@ final class SegmentHeads {
   private boolean isCachedRangeUsed;
   private boolean isClosed;
 
-  /** The offsets of a head. Neither decreases from one segment to the next. */
-  record Head(long baseOffset, long firstUnmarkedOffset) {}
+  /** A summary of a head. No value decreases from one segment to the next. */
+  record Head(long baseOffset, long firstUnmarkedOffset, long maxTimestamp) {}
 
   /** Aborted batches, complete from their start offset up to {@code endOffset}. */
   record AbortedRange(AbortedBatches batches, long endOffset) {
@@ -50,7 +50,11 @@ final class SegmentHeads {
         snapshot -> {
           Head head = null;
           if (snapshot != null) {
-            head = new Head(snapshot.nextOffset(), snapshot.getFirstUnmarkedOffset());
+            head =
+                new Head(
+                    snapshot.nextOffset(),
+                    snapshot.getFirstUnmarkedOffset(),
+                    snapshot.maxTimestamp());
             headsByBaseIndex.put(baseIndex, head);
           }
           callback.accept(head);

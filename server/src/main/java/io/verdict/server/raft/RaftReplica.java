@@ -26,6 +26,7 @@ import io.verdict.protocol.net.Connection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   private @Nullable SnapshotDownload download;
   private @Nullable LogExporter exporter;
   private @Nullable LogRepair repair;
+  private @Nullable BaseIndexRequest baseIndexRequest;
   private int @Nullable [] targetIds;
 
   /** Whether the state machine has been told that this replica leads. */
@@ -64,6 +66,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   /** Whether this replica is in the host's poll queue. */
   boolean pollScheduled;
+
+  private record BaseIndexRequest(long id, LongConsumer callback) {}
 
   RaftReplica(RaftHost host, GroupLog storage) {
     this.host = host;
@@ -172,6 +176,9 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     } else if (message instanceof FetchSnapshot request) {
       getExporter().handleFetchSnapshot(connection, request);
     } else if (message instanceof SnapshotChunk chunk) {
+      if (baseIndexRequest != null && baseIndexRequest.id() == chunk.requestId()) {
+        baseIndexRequest.callback().accept(chunk.snapshotIndex());
+      }
       if (repair != null) {
         repair.handleChunk(chunk);
       }
@@ -538,6 +545,15 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   @Override
   public LogReader getLog() {
     return retentionPin;
+  }
+
+  @Override
+  public void requestPeerBaseIndexes(LongConsumer callback) {
+    // An export is of the oldest snapshot, so its first chunk names the base index.
+    long requestId = host.getLoop().getRandom().nextLong();
+    baseIndexRequest = new BaseIndexRequest(requestId, callback);
+    FetchSnapshot request = new FetchSnapshot(groupId, getTerm(), requestId, 0, 0, new byte[0]);
+    getPeerIds().forEach(nodeId -> host.sendToNode(nodeId, groupId, request));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.ReplicaId;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,11 @@ public interface Replica {
   long getReplicaLag(int nodeId);
 
   LogReader getLog();
+
+  /**
+   * Asks the other replicas for their base indexes, and reports each answer until the next call.
+   */
+  void requestPeerBaseIndexes(LongConsumer callback);
 
   /** Reads the state machine's part of the snapshot at the head of a segment. */
   void readSegmentState(long baseIndex, Consumer<byte @Nullable []> callback);

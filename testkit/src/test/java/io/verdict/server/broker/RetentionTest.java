@@ -103,6 +103,20 @@ class RetentionTest {
   }
 
   @Test
+  void rebuiltReplicaDeletesItsCopyWhenTheOthersDo() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.ms", "200000"));
+    writeAlternatingOutcomes(fixture, 200);
+    fixture.runForMillis(150_000);
+
+    fixture.moveLeaderToSpareNode();
+    fixture.runForMillis(40_000);
+    assertThat(fixture.getLeader().getLogStartOffset()).isZero();
+
+    fixture.runForMillis(70_000);
+    assertThat(fixture.getLeader().getLogStartOffset()).isGreaterThan(150);
+  }
+
+  @Test
   void findsFirstCommittedRecordAtOrAfterTimestamp() {
     BrokerFixture fixture = new BrokerFixture();
     ScriptedProducer producer = new ScriptedProducer(fixture, 7, 0);
