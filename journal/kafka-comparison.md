@@ -48,7 +48,7 @@ producer woke every millisecond. These are single runs of 10 s with 1,800 produc
 | `6ce0455` | yes | 1 | 4,481 | 4.5 ms | 0.97 ms |
 
 The load generator now keeps the default, and the manual recommends 10 ms. `c988b9d` itself did not repeat its 11,637/s
-under these conditions, so the polling explains only part of the difference, and the rest is the machine.
+under these conditions, so they cannot show how much of the difference the polling explains on an idle machine.
 
 The clients are the limit in every row. Of 567 profile samples of a load process, 351 were in `RecordAccumulator.ready` and `drain`.
 The first visits every partition that the producer has ever written, in each iteration of its sender, so the rate also falls

@@ -24,7 +24,7 @@ A deposed leader has a shorter log, and `OFFSET_OUT_OF_RANGE` from it would rese
 
 ### A paused broker
 
-With a broker stopped for 4 s, leaders moved in 1 s, but the stock consumer delivered nothing from its partitions until it resumed: a fetch without an answer gives no reason to refresh metadata. A response cannot name partitions outside its session. So every other broker now reports one retriable error per topic. With one of 6 brokers stopped for 8 s and 2 consumers, the longest checkout was 1.36 s (one run). By its source, the Java client can send that metadata request to the paused broker, with a probability of about one in the number of brokers, and then waits for `request.timeout.ms`.
+With a broker stopped for 4 s, leaders moved in 1 s, but the stock consumer delivered nothing from its partitions until it resumed: a fetch without an answer gives no reason to refresh metadata. A response cannot name partitions outside its session. So every other broker now reports one retriable error per topic. With one of 6 brokers stopped for 8 s and 2 consumers, the longest checkout was 1.36 s (one run). The Java client can still send a metadata request that its backoff timer starts to the paused broker, and then waits for `request.timeout.ms` ([placement-and-failover.md](placement-and-failover.md)).
 
 ## Transactions
 
