@@ -30,6 +30,17 @@ acknowledgements. Adding brokers adds no capacity there. On separate virtual mac
 
 Half of the simulator's seeds relay every commit.
 
+Reading the advisor for the case of 6,000 producers showed three ways in which it would start late or stop early. The
+changes are not measured at that size.
+
+| Was | Problem | Is |
+|---|---|---|
+| Counted decisions | their rate falls in a collapse, which would end the relay | counts requests |
+| 2 per producer that committed in the last second | missed producers that commit less often per shard | 4 per producer of the last 10 to 20 s, so 5,000 producers always relay |
+| Advice lasted 5 s | each expiry sends commits directly: at least 1,200/s per shard | 5 ms per producer, from 5 to 60 s |
+
+[Polling](quorum-evidence.md) reduced the packets of the announcements.
+
 ## Measurements
 
 60 brokers and 600 producers on separate virtual machines, bc52e2c, single runs unless listed.

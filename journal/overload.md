@@ -23,6 +23,41 @@ causes retriable refusals. `docs/performance.md` has the result (T15).
 an event loop that lagged by more than the remaining 0.5 s. The default is now 9 s. A client with its own
 loop also has a watchdog thread; one on a borrowed loop, as in `bench`, does not.
 
+## An adaptive limit
+
+Little's law bounds only the mean, and only above 64 calls per producer. At twice the peak the commit p99 was 5 s. With
+6,000 producers it admits 384,000 calls. One saturated broker, which a tenth of the calls need, never triggers it. And when a
+quorum returned, no call was old, so the application's whole backlog was admitted at once.
+
+| Option | Assessment |
+|---|---|
+| Fail a transaction at once if its broker is slow | Spares the other brokers, but only after serialization and with an abort in the log, and turns a paused broker into `UNKNOWN`. Not built |
+| A target relative to the lowest response time | Would hold less than 400 ms, but the start of a storm looks the same. Not built |
+| A limit on concurrent calls, driven by single requests' response times (`AdmissionWindow`) | **Chosen.** A request's timer restarts when its route changes, so an election adds nothing. Little's law stays for the case without responses |
+
+In the simulator, with a scripted server and 200 calls/s offered (`CongestionTest`):
+
+| Case | Before | With the limit |
+|---|---|---|
+| The shard serves 100 requests/s | 44 calls/s, because resends took the rest; mean 4.2 s, longest 5.7 s | 100 calls/s; mean 0.42 s, longest 0.55 s |
+| A partition with a tenth of the calls serves 10/s | 198 calls/s end, the longest by its timeout at 9.1 s | 102 calls/s; longest 1.1 s |
+
+The second row is the cost: one saturated broker throttles its producers' other transactions too.
+
+One producer at 67 calls/s in a simulated storm, with a fault every 10 s, was refused equally often with and without the
+limit: 33 of 15,000 calls with paused brokers, none with paused controllers, and 1,349 with every disk stalled for 2 s.
+
+MEASURED
+
+Three smaller changes were not measured by themselves:
+
+- **Resends.** Each request that got `NOT_LEADER` or `OVERLOADED` was resent five times a second, or 3 million times for
+  600,000 calls. The longest backoff now grows with the number of failing requests. A route change still resends at once.
+- **Reconnects.** A client reopened each of its connections to a dead controller about three times a second. It now
+  reopens only the subscription, unless that controller is a leader.
+- **Refusals** precede serialization. One without a quorum takes no lock, and its message exists in advance: the first
+  string concatenation of a call site is linked at run time, on the path of the first refusal.
+
 ## Resolutions behind a backlog of commits
 
 The independent check saw key resolutions take 10.2 s after an outage. A shard started every commit on

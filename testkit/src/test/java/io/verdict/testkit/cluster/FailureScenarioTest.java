@@ -52,8 +52,20 @@ class FailureScenarioTest {
     scenario.checkPromises();
   }
 
-  /** Commits for a minute with 300 ms stalls on every disk and 50 ms of jitter on every link. */
+  @Test
+  void electionStormIsNotMistakenForOverload() {
+    Scenario scenario = Scenario.startCluster(5, 3, 1);
+    scenario.context.scheduleRepeating(Duration.ofSeconds(3), scenario::deposeLeaders);
+
+    runStorm(scenario, 5);
+  }
+
   private static void runStorm(Scenario scenario) {
+    runStorm(scenario, 1);
+  }
+
+  /** Commits for a minute with 300 ms stalls on every disk and 50 ms of jitter on every link. */
+  private static void runStorm(Scenario scenario, int checkoutsPerStep) {
     SimulatedProducer producer = scenario.openProducer();
     scenario.network.setDelay(Duration.ZERO, Duration.ofMillis(50));
     List<CheckoutAttempt> attempts = new ArrayList<>();
@@ -63,7 +75,9 @@ class FailureScenarioTest {
           node.disk.stallFor(Duration.ofMillis(300));
         }
       }
+      for (int count = 0; count < checkoutsPerStep; count++) {
       attempts.add(scenario.startCheckout(producer, Api.COMMIT_RECORDS, Event.Intent.COMMIT));
+}
       scenario.runFor(Duration.ofMillis(50));
     }
     scenario.runFor(Duration.ofSeconds(3));
