@@ -10,13 +10,14 @@ import java.util.concurrent.TimeUnit;
  * and elections lengthen on idle servers too. It is evaluated in rounds.
  */
 final class AdmissionWindow {
-  /** Above a replicated write's response time with 50 ms of jitter per message. */
-  private static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  /** Above a replicated write's response time with a disk stall and the jitter of a storm. */
+  private static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A round is congested above this mean excess, which one saturated broker of many causes. */
   private static final long MAX_MEAN_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final long SEVERE_MEAN_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final int MIN_ROUND_EVENT_COUNT = 32;
 
   /** The late responses of a stall arrive together, so they fall into two rounds at most. */
@@ -106,7 +107,7 @@ final class AdmissionWindow {
 
   private void advanceRound(long nowNanos) {
     Round ended = round;
-    if (nowNanos - ended.startNanos < TARGET_NANOS
+    if (nowNanos - ended.startNanos < MIN_ROUND_NANOS
         || ended.responseCount + ended.failureCount < MIN_ROUND_EVENT_COUNT) {
       return;
     }

@@ -116,6 +116,11 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       registry.recordResponse(request.routeNanos);
       if (decision.isCommitted()) {
         view.recordCommit(request.groupId, transaction.progress.commitRequestNanos);
+        // The next tick may be late on a loop that the application saturates.
+        registry.reportShard(
+            transaction.id.shard(),
+            view.getQuorumExpiryNanos(request.groupId),
+            view.isDiskFull(request.groupId));
       }
       applyDecision(transaction, decision);
     } else if (status.error() == ErrorCode.DISK_FULL && !transaction.progress.abortSent) {

@@ -76,8 +76,8 @@ class FailureScenarioTest {
         }
       }
       for (int count = 0; count < checkoutsPerStep; count++) {
-      attempts.add(scenario.startCheckout(producer, Api.COMMIT_RECORDS, Event.Intent.COMMIT));
-}
+        attempts.add(scenario.startCheckout(producer, Api.COMMIT_RECORDS, Event.Intent.COMMIT));
+      }
       scenario.runFor(Duration.ofMillis(50));
     }
     scenario.runFor(Duration.ofSeconds(3));
