@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shard the state-log shard that decides it
  * @param logIndex the decision's index in that shard's log, or 0 if it is open. An abort keeps its
- *     index for good; a commit's becomes 0 some time after the log has deleted that entry
+ *     index permanently; a commit's becomes 0 some time after the log has deleted that entry
  * @param abortReason null unless it is aborted
  * @param keyWinner for {@link AbortReason#DUPLICATE_KEY}, the transaction that committed the key
  */

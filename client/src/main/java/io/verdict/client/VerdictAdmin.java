@@ -72,8 +72,8 @@ public final class VerdictAdmin implements AutoCloseable {
 
   /**
    * Returns the final outcome of {@code handle}, and makes one if there is none: an open
-   * transaction is aborted, and an uncommitted key is closed, which cancels it for good. This needs
-   * a controller majority and no broker, and the answer never changes.
+   * transaction is aborted, and an uncommitted key is closed, which cancels it permanently. This
+   * needs a controller majority and no broker, and the answer never changes.
    *
    * @throws IllegalArgumentException if {@code handle} is from another cluster
    * @throws VerdictException with {@code EXPIRED} if a key handle is first resolved after its

@@ -65,7 +65,7 @@ public sealed interface NodeMessage extends Message {
   /**
    * An operator asks for the receiver's groups in which no majority of the voters can ever answer.
    *
-   * @param directoryIds each running node's directory; a voter with another one is lost for good
+   * @param directoryIds each running node's directory; a voter with another one is lost permanently
    * @param apply whether such groups continue without their lost voters
    */
   @Tag(8)

@@ -164,7 +164,7 @@ final class RecordConsumer implements Runnable {
         drained.complete(null);
       }
     } catch (KafkaException e) {
-      // If the error hides records for good, the checker reports them as lost.
+      // If the error hides records permanently, the checker reports them as lost.
       counters.countReason("POLL ERROR " + e.getClass().getSimpleName());
       LOG.warn("Consumer {} failed to poll: {}", task.consumer(), e.toString());
       LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
