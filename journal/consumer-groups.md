@@ -104,6 +104,13 @@ keep the client's default backoff.
 
 These five clusters of 3 controllers and 4 brokers shared one machine, so a killed node needed up to 21 s to serve again.
 Each burst of aborts followed a fault that came within 10 s of a kill and so took a second replica. None of those had committed.
+With three clusters on the machine, at `990466e`, no faults overlapped and no checkout failed:
+
+| Groups | Seed | Arrivals/s | Commits/s | Committed | Rejoins | Longest checkout | History check |
+|---|---|---|---|---|---|---|---|
+| classic | 11 | 201 | 199 | 26,802 | 27 | 13.0 s | passed |
+| KIP-848 | 12 | 203 | 201 | 27,067 | 24 | 8.5 s | passed |
+| KIP-848 | 13 | 203 | 201 | 27,070 | 22 | 7.5 s | passed |
 
 ## Failures
 
