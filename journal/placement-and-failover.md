@@ -58,6 +58,71 @@ partition reports to the leader.
 A partition with no live candidate keeps its appointee. Appointing nobody would stop a leader that is
 merely unheard.
 
+## Where the time of a failover goes
+
+The history of a benchmark was joined with the nodes' logs, and split into unanswered checkouts and
+undelivered records per consumer. The cluster had 3 controllers and 6 brokers, on a machine that
+other work shared. Each figure is from one fault, in ms after its injection, before the changes below.
+
+| Fault | Rate | Detected | New leader chosen | Old checkouts answered | Longest checkout |
+|---|---|---|---|---|---|
+| Shard leader killed | 1,000/s | 173 | 186 | by 270 | 263 |
+| | 20,000/s | 103–146 | 137–163 | 400–700 | 546 |
+| Shard leader paused | 1,000/s | 880–915 | 885–919 | by 990 | 979 |
+| | 20,000/s | 914 | 922 | 1,100–1,200 | 1,217 |
+| Broker killed | 1,000/s | 123 | 142 | by 390 | 275 |
+| | 20,000/s | 145 | 172 | 500–700 | 652 |
+| Broker paused | 1,000/s | 960 | 963 | by 1,090 | 1,084 |
+| | 20,000/s | 956 | 972 | 1,400–1,700 | 1,752 |
+
+At 40,000/s the shared machine was saturated before any fault (p50 730 ms), so that run shows nothing.
+
+- **A killed process keeps its sockets open until Linux has freed its memory.** Until then it looks
+  paused. An idle-priority test process took 3 to 6 ms with 16 MiB, 24 to 47 ms with 2 GiB of huge
+  pages, and 340 to 610 ms with 512 MiB of small pages. The heap has huge pages, and the rest of a
+  node does not. On the saturated machine this step took 310 to 480 ms.
+- **Elections and appointments take under 40 ms.** They were the wrong suspects.
+- **The rest is the backlog.** A broker's failure blocks 42% of the checkouts here, and its two peers
+  must write those on top of 50% more leaderships. Profiles of their loops in that half second show
+  the ordinary write path, with no other hot spot. This time grows with the load, and only spare
+  capacity shortens it.
+
+The simulator has no CPU cost, so it shows the waits of the protocol alone. These are the mean and
+the maximum over 20 seeds of the longest time until a checkout's records were below the last stable
+offset, at 500/s. The storm is the message delays and fsync stalls of `workloads/storm`.
+
+| Fault | Before | After | In the storm, before | After | Change that acts here |
+|---|---|---|---|---|---|
+| Broker killed | 21, 34 | 12, 28 | 979, 1,452 | 836, 1,046 | `TakeoverQueue` |
+| Broker paused | 946, 1,024 | 925, 1,022 | 1,655, 2,110 | 1,634, 1,922 | `TakeoverQueue` |
+| Shard leader killed | 58, 446 | 36, 42 | 830, 1,120 | 745, 1,066 | early connections |
+| Shard leader paused | 893, 936 | 830, 840 | 1,521, 1,956 | 1,444, 1,664 | campaign timer, early connections |
+
+| Wait | Change |
+|---|---|
+| Clients resent to an appointee before its takeover had ended, were refused, and backed off for up to 200 ms. | `TakeoverQueue` holds native writes and OffsetForLeaderEpoch for up to 1 s. |
+| A new shard leader dropped pushes to brokers that it had no connection to, and the partition asked 400 ms later. | It connects when its term starts. |
+| A campaign started at the next 100 ms poll. | It has its own timer. |
+| A consumer's Metadata and OffsetForLeaderEpoch requests each queued for up to 500 ms behind a fetch, which waits because open transactions hold every partition back. | A waiting fetch ends when another request is queued. Its gain was not measured. |
+
+The failure timeouts were not lowered. They are most of a pause's cost, but garbage collections of
+200 ms and more occurred in these runs, and a false failover under load creates the backlog above.
+
+### Stock consumers and a paused broker
+
+In 2 of 4 pauses of a broker at 20,000/s, one of 8 consumers got nothing from it until it resumed. The
+causes are inferred from the client's source and a profile.
+
+- A consumer whose partitions are all on that broker has no other fetch through which to be told.
+  Closing one of its idle connections would not help: the client prefers a connected broker for its
+  metadata request. Only `request.timeout.ms` ends this wait.
+- A refresh that is due at once is safe. The client sends no fetch while one is due, so the broker
+  that has just answered has no request in flight, and is chosen. But a refresh that waited for a
+  backoff finds a fetch in flight everywhere, and goes to a random broker. Leaderships used to return
+  in batches of 4 every 500 ms, which kept consumers refreshing throughout `workloads/failures`. They
+  now return in batches of 32 every 4 s, and not while a broker has missed a heartbeat. The gain in T10
+  was not measured.
+
 ## Reassignment
 
 The partition's leader changes the membership and reports its voters; the controller then removes the
@@ -75,8 +140,7 @@ with no failed or unknown checkout. New leaders were chosen 57 ms after the kill
 pause; the longest commit took 1.02 s. The drain moved about 3 small partitions a second.
 
 The longest checkout took 4.1 s: deliveries from the paused broker's partitions resumed only with the
-broker. The likely cause is that the stock consumer waits on its fetch there, and nothing makes it
-refresh its metadata. Faster failover cannot fix that.
+broker, because nothing made the stock consumer refresh its metadata. `BrokerFailureNotifier` now does.
 
 ## Metadata for 6,000 clients
 
