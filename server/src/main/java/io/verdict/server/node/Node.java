@@ -154,6 +154,7 @@ public final class Node {
   private void startLoop(int loopIndex, Founding founding) {
     nodeLoops.set(loopIndex, createComponents(loopIndex, founding));
     if (startedLoopCount.incrementAndGet() == loops.size()) {
+      directory.getStorage().enableCheckpoints();
       LOG.info(
           "Node {} serves as {} on {} with {} event loops",
           config.nodeId(),

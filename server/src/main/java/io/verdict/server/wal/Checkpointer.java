@@ -33,6 +33,7 @@ final class Checkpointer {
   private volatile long triggerPosition = Long.MAX_VALUE;
 
   // Confined to the loop.
+  private boolean enabled;
   private boolean running;
   private long lastStartNanos;
 
@@ -91,7 +92,7 @@ final class Checkpointer {
 
   /** Starts a checkpoint if one is due. It must be called on the loop. */
   void startIfDue(boolean diskFull) {
-    if (running) {
+    if (running || !enabled) {
       return;
     }
     long elapsedNanos = loop.getMonotonicNanos() - lastStartNanos;
@@ -179,8 +180,14 @@ final class Checkpointer {
     armTrigger();
   }
 
-  /** Sets the WAL position of the next checkpoint. It must be called on the loop. */
-  void armTrigger() {
+  /** Permits the first checkpoint. It must be called on the loop. */
+  void enableCheckpoints() {
+    enabled = true;
+    armTrigger();
+  }
+
+  /** Sets the WAL position of the next checkpoint. */
+  private void armTrigger() {
     // The jitter keeps nodes with equal traffic from checkpointing at the same time.
     long jitterBytes = loop.getRandom().nextLong(config.checkpointBytes() / 3 + 1);
     triggerPosition = durableStartPosition + config.checkpointBytes() - jitterBytes;

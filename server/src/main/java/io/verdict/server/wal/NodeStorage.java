@@ -169,8 +169,15 @@ public final class NodeStorage implements AutoCloseable {
       stores.get(GroupIds.getLoopIndex(group.groupId(), stores.size())).addLog(group);
     }
     checkFreeSpace();
-    firstLoop.execute(checkpointer::armTrigger);
     firstLoop.execute(this::runMaintenance);
+  }
+
+  /**
+   * Call this once the recovered entries have been applied. An earlier checkpoint would store them
+   * as unapplied, and would keep them on the heap beside the copies that applying them makes.
+   */
+  public void enableCheckpoints() {
+    firstLoop.execute(checkpointer::enableCheckpoints);
   }
 
   /** Returns the WAL position at the start of this run. */

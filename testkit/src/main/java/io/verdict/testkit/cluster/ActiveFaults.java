@@ -8,9 +8,6 @@ import java.util.List;
 
 /** The faults in effect. It tells the history when they may have cost a quorum. */
 final class ActiveFaults {
-  /**
-   * A client closes a connection that is silent for longer, and with it what is still in flight.
-   */
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(20);
 
   private static final long NONE = -1;

@@ -127,6 +127,7 @@ final class BrokerProcess {
       process.attachDisk(disk);
       process.setLocalIdentity(getIdentity());
       NodeStorage storage = NodeStorage.open(disk, process, process.getLoops(), StorageConfig.TINY);
+      storage.enableCheckpoints();
       LoopContext context = new LoopContext(getIdentity(), loop, 0, 1, dispatcher, this);
       dispatcher.addCloseListener((connection, reason) -> connections.values().remove(connection));
       loop.execute(

@@ -148,6 +148,7 @@ final class ControllerCluster {
       NodeStorage storage =
           NodeStorage.open(
               getDisk(nodeId), node.process, node.process.getLoops(), StorageConfig.TINY);
+      storage.enableCheckpoints();
       for (int index = 0; index < LOOP_COUNT; index++) {
         int loopIndex = index;
         node.dispatchers[index] = new MessageDispatcher();

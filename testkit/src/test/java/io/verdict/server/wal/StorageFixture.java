@@ -48,6 +48,7 @@ final class StorageFixture implements GroupLog.Owner {
     process = simulator.startProcess("node", 1);
     process.attachDisk(disk);
     storage = NodeStorage.open(disk, process, process.getLoops(), config);
+    storage.enableCheckpoints();
     store = storage.getLogStore(0);
     syncedNumber = 0;
     store.setSyncListener(syncNumber -> syncedNumber = syncNumber);

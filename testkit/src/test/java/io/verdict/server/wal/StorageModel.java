@@ -93,6 +93,7 @@ final class StorageModel {
         });
     NodeStorage recovered =
         NodeStorage.open(disk, this::createWorker, process.getLoops(), newConfig);
+    recovered.enableCheckpoints();
     if (storage != null) {
       assertThat(recovered.getRecoveredWalPosition())
           .isGreaterThanOrEqualTo(storage.getSyncedWalPosition());

@@ -14,6 +14,7 @@ import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.node.NodeLoop;
 import io.verdict.server.raft.LogReader;
+import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
@@ -284,6 +285,23 @@ class FailureScenarioTest {
 
     scenario.waitUntilReplicated();
     assertThat(log.getBaseIndex()).isGreaterThan(baseIndex);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void startingNodeDoesNotCheckpointEntriesThatItHasYetToApply() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    scenario.commitTransaction(scenario.openProducer());
+    SimulatedNode broker = scenario.cluster.brokers.get(0);
+    scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
+
+    broker.startProcess();
+    scenario.runFor(Duration.ofSeconds(5));
+    long syncCount = broker.disk.getSyncCount();
+    scenario.runFor(StorageConfig.DEFAULT.checkpointInterval().multipliedBy(2));
+
+    assertThat(broker.isServing()).isFalse();
+    assertThat(broker.disk.getSyncCount()).isEqualTo(syncCount);
     scenario.checkPromises();
   }
 
