@@ -31,6 +31,11 @@ record LocalCluster(List<LocalNode> nodes) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int RACK_COUNT = 3;
+  private static final int MAX_BROKER_LOOP_COUNT = 4;
+
+  /** What survives one young collection is long-lived, and copying it again lengthens pauses. */
+  private static final List<String> DEDICATED_PROCESSOR_OPTIONS =
+      List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1");
 
   /** Shortens the time that each JVM spends compiling; see journal/optimization.md. */
   private static final List<String> SHARED_PROCESSOR_OPTIONS =
@@ -64,6 +69,12 @@ record LocalCluster(List<LocalNode> nodes) {
 
     int getNodeCount() {
       return controllerCount + brokerCount;
+    }
+
+    /** A controller sees every transaction, so its share does not shrink with the broker count. */
+    int getProcessorCount(boolean isController) {
+      int shareCount = isController ? Math.min(10, getNodeCount()) : getNodeCount();
+      return Math.max(1, Runtime.getRuntime().availableProcessors() / shareCount);
     }
 
     String getAddress(int nodeId) {
@@ -223,23 +234,26 @@ record LocalCluster(List<LocalNode> nodes) {
             Setting.BROKER_RACK,
             isController ? "" : "rack-" + nodeId % RACK_COUNT)
         .forEach((setting, value) -> settings.put(setting.getKey(), value));
+    if (!isController) {
+      // The broker's other threads run on the processors that the other nodes leave idle.
+      int loopCount = Math.min(layout.getProcessorCount(false), MAX_BROKER_LOOP_COUNT);
+      settings.put(Setting.EVENT_LOOP_COUNT.getKey(), String.valueOf(loopCount));
+    }
     settings.putAll(layout.settings());
     return settings;
   }
 
-  /**
-   * Gives each node an equal share of the processors, and a heap to match. A controller sees every
-   * transaction, so its share does not shrink with the number of brokers.
-   */
+  /** Gives a node its share of the processors, and a heap to match. */
   private static List<String> createJvmOptions(Layout layout, boolean isController) {
-    int shareCount = isController ? Math.min(10, layout.getNodeCount()) : layout.getNodeCount();
-    int processorCount = Math.max(1, Runtime.getRuntime().availableProcessors() / shareCount);
+    int processorCount = layout.getProcessorCount(isController);
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long heapMib =
-        Math.max(
-            256,
-            Math.min(384L * Math.min(processorCount, 4), memoryMib / 3 / layout.getNodeCount()));
+    // A broker's heap sets the WAL size per checkpoint, which limits its write rate.
+    long preferredHeapMib =
+        isController || processorCount == 1
+            ? 384L * Math.min(processorCount, 4)
+            : 1024L * Math.min(processorCount, 3);
+    long heapMib = Math.max(256, Math.min(preferredHeapMib, memoryMib / 3 / layout.getNodeCount()));
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -252,7 +266,7 @@ record LocalCluster(List<LocalNode> nodes) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dverdict.log.level=INFO"));
-    options.addAll(processorCount > 1 ? List.of("-XX:+UseG1GC") : SHARED_PROCESSOR_OPTIONS);
+    options.addAll(processorCount > 1 ? DEDICATED_PROCESSOR_OPTIONS : SHARED_PROCESSOR_OPTIONS);
     return options;
   }
 }

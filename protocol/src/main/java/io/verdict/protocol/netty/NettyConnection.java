@@ -3,13 +3,13 @@ package io.verdict.protocol.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.codec.ByteWriter;
@@ -26,8 +26,10 @@ import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Credentials;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -37,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // I/O failures arrive at exceptionCaught.
 final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int MIN_SEND_BUFFER_BYTES = 1024;
 
   private static final ThrottledLog REFUSALS = new ThrottledLog(NettyConnection.class);
 
@@ -48,6 +49,13 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final ConnectionHandler handler;
   private final Runnable flushTask = this::flushSendBuffer;
   private @Nullable Channel channel;
+
+  /** Not null if writes may bypass the pipeline, because it has no other handler. */
+  private @Nullable Socket socket;
+
+  /** False only if the channel's outbound buffer is known to be empty. */
+  private boolean mayHaveQueuedBytes = true;
+
   private @Nullable Peer peer;
   private @Nullable Initiator initiator;
 
@@ -120,13 +128,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       return;
     }
     if (sendBuffer == null) {
-      int expectedBytes =
-          Math.max(
-              MIN_SEND_BUFFER_BYTES,
-              Math.min(2 * previousFlushBytes, SocketTransport.CACHED_BUFFER_BYTES));
+      int expectedBytes = Math.min(2 * previousFlushBytes, SocketTransport.CACHED_BUFFER_BYTES);
       sendBuffer =
-          PooledByteBufAllocator.DEFAULT.directBuffer(
-              Math.max(expectedBytes, Integer.BYTES + messageBytes));
+          loop.sendBuffers.takeBuffer(Math.max(expectedBytes, Integer.BYTES + messageBytes));
       loop.addFlushTask(flushTask);
     }
     sendBuffer.writeInt(messageBytes).writeBytes(writer.getArray(), 0, messageBytes);
@@ -342,28 +346,59 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private void completeHandshake(Peer remotePeer) {
     cancelHandshakeTimer();
     peer = remotePeer;
+    socket = SocketTransport.findPlainSocket(requireNonNull(channel), this);
     loop.addFlushTask(flushTask);
     handler.onOpen(this);
   }
 
   private long getUnsentBytes() {
-    long queuedBytes =
-        channel == null || !channel.isActive()
-            ? 0
-            : SEND_LIMIT.high() - channel.bytesBeforeUnwritable();
-    return queuedBytes + (sendBuffer == null ? 0 : sendBuffer.readableBytes());
+    return getQueuedBytes() + (sendBuffer == null ? 0 : sendBuffer.readableBytes());
+  }
+
+  private long getQueuedBytes() {
+    if (!mayHaveQueuedBytes || channel == null || !channel.isActive()) {
+      return 0;
+    }
+    // bytesBeforeUnwritable counts to one byte above the high watermark.
+    return SEND_LIMIT.high() + 1L - channel.bytesBeforeUnwritable();
   }
 
   private void flushSendBuffer() {
     ByteBuf frames = sendBuffer;
-    if (frames != null && channel != null && isOpen()) {
-      sendBuffer = null;
-      previousFlushBytes = frames.readableBytes();
+    if (frames == null || channel == null || !isOpen()) {
+      return;
+    }
+    sendBuffer = null;
+    previousFlushBytes = frames.readableBytes();
+    writeToSocket(frames);
+    if (frames.isReadable()) {
+      mayHaveQueuedBytes = true;
       channel.writeAndFlush(frames, channel.voidPromise());
-      chargeBuffers();
-      if (chargedBytes > 0 && getUnsentBytes() > 0) {
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(unused -> chargeBuffers());
-      }
+    } else {
+      loop.sendBuffers.releaseBuffer(frames);
+    }
+    chargeBuffers();
+    if (chargedBytes > 0 && getUnsentBytes() > 0) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(unused -> chargeBuffers());
+    }
+  }
+
+  /**
+   * Consumes as much of {@code frames} as the socket takes at once, unless earlier bytes are
+   * queued. With thousands of connections, each object of the channel's write path is a cache miss.
+   */
+  private void writeToSocket(ByteBuf frames) {
+    // The descriptor of a closed socket may already belong to another file.
+    if (socket == null || !socket.isOpen() || getQueuedBytes() > 0) {
+      return;
+    }
+    mayHaveQueuedBytes = false;
+    ByteBuffer bytes = frames.internalNioBuffer(frames.readerIndex(), frames.readableBytes());
+    try {
+      frames.skipBytes(socket.send(bytes, bytes.position(), bytes.limit()));
+    } catch (IOException failure) {
+      // The channel repeats the write, and handles its failure after reading the remaining input.
+      socket = null;
     }
   }
 

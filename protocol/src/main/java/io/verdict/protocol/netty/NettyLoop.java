@@ -39,6 +39,7 @@ public final class NettyLoop implements EventLoop {
   final int loopIndex;
   final ManualIoEventLoop ioLoop;
   final ByteWriter encodeBuffer = new ByteWriter();
+  final SendBufferPool sendBuffers = new SendBufferPool();
 
   private final byte[] decodeBuffer = new byte[DECODE_BUFFER_BYTES];
   private final Thread thread;
@@ -234,6 +235,7 @@ public final class NettyLoop implements EventLoop {
     while (!ioLoop.isTerminated()) {
       ioLoop.runNow();
     }
+    sendBuffers.releaseFreeBuffers();
   }
 
   private void runIteration() {

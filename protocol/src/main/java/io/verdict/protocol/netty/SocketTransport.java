@@ -2,6 +2,7 @@ package io.verdict.protocol.netty;
 
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
@@ -14,6 +15,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Socket;
+import org.jspecify.annotations.Nullable;
 
 /** Creates sockets for epoll where it is available, and for NIO elsewhere. */
 final class SocketTransport {
@@ -49,6 +52,14 @@ final class SocketTransport {
     Channel channel = USE_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     configureChannel(channel);
     return channel;
+  }
+
+  /** Returns the socket of an epoll channel whose only handler is {@code handler}, or else null. */
+  static @Nullable Socket findPlainSocket(Channel channel, ChannelHandler handler) {
+    return channel instanceof EpollSocketChannel epollChannel
+            && handler.equals(channel.pipeline().first())
+        ? (Socket) epollChannel.fd()
+        : null;
   }
 
   /** Prepares a connecting or accepted channel, before any protocol handler is added. */

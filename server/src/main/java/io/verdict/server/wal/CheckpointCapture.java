@@ -1,5 +1,6 @@
 package io.verdict.server.wal;
 
+import io.verdict.protocol.net.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,8 +10,14 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Captures one loop's logs for a checkpoint, a few per iteration. */
+/**
+ * Captures one loop's logs for a checkpoint, at an even rate. A capture at full speed would
+ * overload a busy loop until it ends; see journal/optimization.md.
+ */
 final class CheckpointCapture {
+  /** The mean time between two captures of changed logs. It is below the fsync of a segment. */
+  static final long LOG_INTERVAL_NANOS = 1_000_000;
+
   private static final int MAX_SNAPSHOT_BYTES_PER_ITERATION = 256 << 10;
 
   /**
@@ -24,6 +31,7 @@ final class CheckpointCapture {
   private final Queue<StoredLog> remainingLogs;
   private final List<String> deletedSegmentPaths;
   private final int snapshotsPerIteration;
+  private final Clock clock;
   private final Runnable requestIteration;
   private final Consumer<Result> callback;
   private final List<GroupState> groups = new ArrayList<>();
@@ -32,11 +40,16 @@ final class CheckpointCapture {
   /** Is -1 until every log is captured and flushed. */
   private long endPosition = -1;
 
-  /** {@code requestIteration} must cause a later call of {@link #captureNextLogs}. */
+  private long nextCaptureNanos;
+
+  /**
+   * {@code requestIteration} must call {@link #captureNextLogs} after {@link #LOG_INTERVAL_NANOS}.
+   */
   CheckpointCapture(
       Collection<StoredLog> logs,
       List<String> deletedSegmentPaths,
       StorageConfig config,
+      Clock clock,
       Runnable requestIteration,
       Consumer<Result> callback) {
     this.remainingLogs = new ArrayDeque<>(logs);
@@ -44,6 +57,8 @@ final class CheckpointCapture {
     this.snapshotsPerIteration = config.snapshotsPerIteration();
     this.requestIteration = requestIteration;
     this.callback = callback;
+    this.clock = clock;
+    this.nextCaptureNanos = clock.getMonotonicNanos();
   }
 
   /** Continues, just after all of the loop's changes were queued up to {@code walPosition}. */
@@ -61,7 +76,12 @@ final class CheckpointCapture {
     }
     List<StoredLog> capturedLogs = new ArrayList<>();
     long snapshotBytes = 0;
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos < nextCaptureNanos) {
+      return;
+    }
     while (!remainingLogs.isEmpty()
+        && nextCaptureNanos <= nowNanos
         && capturedLogs.size() < snapshotsPerIteration
         && snapshotBytes < MAX_SNAPSHOT_BYTES_PER_ITERATION) {
       StoredLog log = remainingLogs.remove();
@@ -73,6 +93,7 @@ final class CheckpointCapture {
         state = log.captureState(walPosition);
         snapshotBytes += state.snapshot().data().length;
         capturedLogs.add(log);
+        nextCaptureNanos += LOG_INTERVAL_NANOS;
       }
       groups.add(state);
     }

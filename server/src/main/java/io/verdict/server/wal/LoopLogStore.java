@@ -154,9 +154,11 @@ final class LoopLogStore implements LogStore {
   void startCapture(Consumer<CheckpointCapture.Result> callback) {
     loop.execute(
         () -> {
-          Runnable wakeUp = () -> loop.schedule(0, this::requestSync);
+          Runnable wakeUp =
+              () -> loop.schedule(CheckpointCapture.LOG_INTERVAL_NANOS, this::requestSync);
           capture =
-              new CheckpointCapture(logs.values(), deletedSegmentPaths, config, wakeUp, callback);
+              new CheckpointCapture(
+                  logs.values(), deletedSegmentPaths, config, loop, wakeUp, callback);
           deletedSegmentPaths = new ArrayList<>();
           requestSync();
         });

@@ -79,14 +79,44 @@ final class NodeStorageTest {
   }
 
   @Test
-  void captureCompletesOnlyOnceTheWalCoversIt() {
+  void captureCompletesOnlyOnceTheWalCoversIt() throws IOException {
+    node.restart(StorageConfig.TINY);
     List<CheckpointCapture.Result> results = new ArrayList<>();
     CheckpointCapture capture =
-        new CheckpointCapture(List.of(), List.of(), StorageConfig.TINY, () -> {}, results::add);
+        new CheckpointCapture(
+            List.of(),
+            List.of(),
+            StorageConfig.TINY,
+            node.process.getLoops().get(0),
+            () -> {},
+            results::add);
     capture.captureNextLogs(100);
     assertThat(capture.tryComplete(99)).isFalse();
     assertThat(capture.tryComplete(100)).isTrue();
     assertThat(results).containsExactly(new CheckpointCapture.Result(List.of(), List.of(), 100));
+  }
+
+  @Test
+  void capturesOneChangedLogPerInterval() throws IOException {
+    node.restart(StorageConfig.TINY);
+    List<StoredLog> logs = new ArrayList<>();
+    for (int groupId = 100; groupId < 103; groupId++) {
+      logs.add((StoredLog) node.store.createLog(groupId, StorageFixture.BASE));
+    }
+    CheckpointCapture capture =
+        new CheckpointCapture(
+            logs,
+            List.of(),
+            StorageConfig.TINY,
+            node.process.getLoops().get(0),
+            () -> {},
+            result -> {});
+    for (int expectedCount = 1; expectedCount <= logs.size(); expectedCount++) {
+      capture.captureNextLogs(100);
+      capture.captureNextLogs(100);
+      assertThat(logs).filteredOn(log -> log.getCapturedState() != null).hasSize(expectedCount);
+      node.simulator.runFor(Duration.ofNanos(CheckpointCapture.LOG_INTERVAL_NANOS * 11 / 10));
+    }
   }
 
   @Test
