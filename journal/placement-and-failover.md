@@ -105,6 +105,23 @@ offset, at 500/s. The storm is the message delays and fsync stalls of `workloads
 | A campaign started at the next 100 ms poll. | It has its own timer. |
 | A consumer's Metadata and OffsetForLeaderEpoch requests each queued for up to 500 ms behind a fetch, which waits because open transactions hold every partition back. | A waiting fetch ends when another request is queued. Its gain was not measured. |
 
+On real processes at 20,000/s, with one run of each version, the longest checkouts were these. The
+later version also has other changes, and the differences are within the variation between runs.
+A third run, beside unrelated heavy disk writes, was saturated and is left out.
+
+| Fault | Before | After |
+|---|---|---|
+| Shard leader killed, paused | 546, 1,217 | 633, 1,275 |
+| Broker killed, paused | 652, 1,752 | 617, 1,651 |
+| Broker paused in the storm | 4,932 (commit 2,502) | 2,282 (commit 2,048) |
+
+In the later run's 62 s of storm, no healthy broker was declared down, and the only elections were
+two handovers to a preferred leader.
+
+**Not tried:** a new shard leader answers little for its first 300 ms. In one profile, 21 of its
+loop's 55 samples in that time were inquiries, which brokers resend for every open transaction.
+Only those decided just before the failure can have lost their push, so the others could wait.
+
 The failure timeouts were not lowered. They are most of a pause's cost, but garbage collections of
 200 ms and more occurred in these runs, and a false failover under load creates the backlog above.
 
