@@ -32,10 +32,10 @@ quorum returned, no call was old, so the application's whole backlog was admitte
 | Option | Assessment |
 |---|---|
 | Fail a transaction at once if its broker is slow | Spares the other brokers, but only after serialization and with an abort in the log, and turns a paused broker into `UNKNOWN`. Not built |
-| A target relative to the lowest response time | Would hold less than 400 ms, but the start of a storm looks the same. Not built |
+| A target relative to the lowest response time | Would hold less than the fixed target, but the start of a storm looks the same. Not built |
 | A limit on concurrent calls, driven by single requests' response times (`AdmissionWindow`) | **Chosen.** A request's timer restarts when its route changes, so an election adds nothing. Little's law stays for the case without responses |
 
-In the simulator, with a scripted server and 200 calls/s offered (`CongestionTest`):
+In the simulator, with a scripted server and 200 calls/s offered (`CongestionTest`), and a target of 400 ms:
 
 | Case | Before | With the limit |
 |---|---|---|
@@ -47,7 +47,34 @@ The second row is the cost: one saturated broker throttles its producers' other 
 One producer at 67 calls/s in a simulated storm, with a fault every 10 s, was refused equally often with and without the
 limit: 33 of 15,000 calls with paused brokers, none with paused controllers, and 1,349 with every disk stalled for 2 s.
 
-MEASURED
+On the compact setup, `overload` ran with the old and the new client in turn against the same servers, with a target
+of 400 ms. The machine was shared with compilations and simulations, and several runs of both clients had seconds without
+any commit, whose cause was not found. So the rates are not comparable with those of an idle machine, and hardly with each other.
+
+| Cores, offered rate | Client | Commits/s | Commit p50 | p99 | Longest | `UNKNOWN` |
+|---|---|---|---|---|---|---|
+| 32, 160,000/s | new, on a cold cluster | 49,634 | 0.41 s | 1.2 s | 1.7 s | 0 |
+| | old | 66,900 | 1.28 s | 3.5 s | 4.3 s | 0 |
+| 22, 140,000/s | old | 15,886 | 1.60 s | 9.1 s | 9.3 s | 30,594 |
+| | new | 43,762 | 0.45 s | 1.7 s | 2.2 s | 0 |
+| | old | 37,287 | 1.46 s | 5.7 s | 8.6 s | 0 |
+| | new | 29,251 | 0.41 s | 4.4 s | 4.7 s | 0 |
+| 22, 120,000/s | new | 41,354 | 0.31 s | 2.2 s | 2.8 s | 0 |
+| | old | 48,391 | 1.38 s | 4.6 s | 6.2 s | 0 |
+| | new | 29,519 | 0.32 s | 5.8 s | 6.2 s | 0 |
+
+The median falls to between a third and a quarter. The limit may cost throughput: except for its collapse, the old client had the higher rate in all but one comparison.
+
+`elections` at 40,000/s on 22 cores had a checkout p99 of 1.35 s, but 3,678 refusals for 870,388 checkouts, and 627,000
+more while the backlog of the storm's start drained. The target is therefore 500 ms. An earlier run had a stall of 3 s
+and a p99 of 5.7 s.
+
+**The limit made one case worse.** After `quorum-loss` with keys and retries, the rate stayed at 9,000/s. The application
+retried a million checkouts every 250 ms on the producers' own event loops, and a loop ran all due timers before it read
+a socket. By arithmetic that takes about 400 ms, which the limit took for a queue. Timers now get 10 ms per iteration.
+
+In that run the refusals during the outage took 0.45 µs at p50, 1.7 µs at p99, 13 µs at p99.9, and 61 ms at most, in wall time.
+No commit call took more than 9.26 s, although the borrowed loops were saturated.
 
 Three smaller changes were not measured by themselves:
 

@@ -32,6 +32,9 @@ public final class NettyLoop implements EventLoop {
 
   private static final int DECODE_BUFFER_BYTES = 256 << 10;
 
+  /** Further due timers wait for the next iteration, so that a backlog of them delays no I/O. */
+  private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   @SuppressWarnings("UnnecessaryLambda") // Compared by identity.
   private static final Runnable END_OF_BATCH = () -> {};
 
@@ -242,7 +245,7 @@ public final class NettyLoop implements EventLoop {
     long startNanos = getMonotonicNanos();
     activeClock.recordTick(startNanos);
     receivedMessageCount = 0;
-    int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS);
+    int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS, MAX_TIMER_NANOS);
     int taskCount = runSubmittedTasks();
     runAllTasks(beforeFlushTasks);
     runAllTasks(flushTasks);

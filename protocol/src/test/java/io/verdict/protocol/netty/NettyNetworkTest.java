@@ -369,6 +369,27 @@ class NettyNetworkTest {
   }
 
   @Test
+  void endsIterationDespiteABacklogOfDueTimers() throws Exception {
+    int timerCount = 100;
+    AtomicInteger completedCount = new AtomicInteger();
+    CompletableFuture<Integer> countAtFirstFlush = new CompletableFuture<>();
+    Runnable slowTimer =
+        () -> {
+          new CompletableFuture<>().completeOnTimeout(true, 2, MILLISECONDS).join();
+          completedCount.incrementAndGet();
+          clientLoop.runBeforeFlush(() -> countAtFirstFlush.complete(completedCount.get()));
+        };
+    clientLoop.execute(
+        () -> {
+          for (int index = 0; index < timerCount; index++) {
+            clientLoop.schedule(0, slowTimer);
+          }
+        });
+
+    assertThat(countAtFirstFlush.get()).isLessThan(timerCount);
+  }
+
+  @Test
   void excludesBlockedTimeFromActiveClock() throws Exception {
     long elapsedActiveNanos =
         callOnLoop(
