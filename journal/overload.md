@@ -49,7 +49,7 @@ limit: 33 of 15,000 calls with paused brokers, none with paused controllers, and
 
 On the compact setup, `overload` ran with the old and the new client in turn against the same servers, with a target
 of 400 ms. The machine was shared with compilations and simulations, and several runs of both clients had seconds without
-any commit, whose cause was not found. So the rates are not comparable with those of an idle machine, and hardly with each other.
+any commit, whose cause was not found; the one run that sampled it had up to 15% of I/O stall time then. So the rates are not comparable with those of an idle machine, and hardly with each other.
 
 | Cores, offered rate | Client | Commits/s | Commit p50 | p99 | Longest | `UNKNOWN` |
 |---|---|---|---|---|---|---|
@@ -62,6 +62,7 @@ any commit, whose cause was not found. So the rates are not comparable with thos
 | 22, 120,000/s | new | 41,354 | 0.31 s | 2.2 s | 2.8 s | 0 |
 | | old | 48,391 | 1.38 s | 4.6 s | 6.2 s | 0 |
 | | new | 29,519 | 0.32 s | 5.8 s | 6.2 s | 0 |
+| | new, with 500 ms and the timer limit below | 28,861 | 0.26 s | 3.7 s | 4.3 s | 0 |
 
 The median falls to between a third and a quarter. The limit may cost throughput: except for its collapse, the old client had the higher rate in all but one comparison.
 
@@ -72,8 +73,11 @@ and a p99 of 5.7 s.
 **The limit made one case worse.** After `quorum-loss` with keys and retries, the rate stayed at 9,000/s. The application
 retried a million checkouts every 250 ms on the producers' own event loops, and a loop ran all due timers before it read
 a socket. By arithmetic that takes about 400 ms, which the limit took for a queue. Timers now get 10 ms per iteration.
+With that and the target of 500 ms, the first 6 s after the outage had 30,000/s instead of 8,000/s, and the first 34 s had
+41,600/s (one run each). That is about this machine's capacity, so with 40,000/s still arriving the backlog was not drained
+at the end, and 225,283 checkouts passed their retry timeout. Both runs passed their check.
 
-In that run the refusals during the outage took 0.45 µs at p50, 1.7 µs at p99, 13 µs at p99.9, and 61 ms at most, in wall time.
+In the first run the refusals during the outage took 0.45 µs at p50, 1.7 µs at p99, 13 µs at p99.9, and 61 ms at most, in wall time.
 No commit call took more than 9.26 s, although the borrowed loops were saturated.
 
 Three smaller changes were not measured by themselves:
