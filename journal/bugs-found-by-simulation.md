@@ -119,6 +119,19 @@ and the fix, and the check no longer has that allowance.
   its logs aside, and the majority was lost. This is a rollback without a witness, which the
   guarantees exclude, so the simulation now discards a backup when another node is damaged.
 
+## Runs
+
+| Seeds | Commit | Simulated hours | Failed seeds |
+|---|---|---|---|
+| 102,400 | an early one | 1,952 | 1: two old disks without a witness |
+| 89,600 | with one more kind of fault | 1,709 | 4: one server bug, one late refusal, two errors of the simulation |
+| 24,000 from 2000000 | 22758aa | 482 | 2: bugs 6 and 8 |
+| 1,000 each, from 3000000 | 26e4019, 6a69938, 2f58c94, ec4b32a | 80 | 0 |
+| 6,000 from 3004000 | 990466e | 121 | 0 |
+| 1,000 each, from 3010000 | b3817b7, d8895b2 | 40 | 0 |
+
+At 990466e all 29 planted bugs were caught. The last was `open-returns-before-propagation`, at seed 783.
+
 ## Failures that were the simulation's own
 
 - A worker slept through a disk stall that had been ended early (0.7% of the seeds).

@@ -92,6 +92,15 @@ half full.
 Only whole segments expire, and a copy has segments of up to 128 MiB, so each partition may still
 keep that much more. Test: `rebuiltReplicaDeletesItsCopyWhenTheOthersDo`.
 
+## A broker ran out of heap while it started
+
+It happened once, with a 1,536 MiB heap, after every node had been killed under a retry backlog. The
+data directory was not kept, so the cause comes from reading. The WAL can reach three times the
+checkpoint trigger, so a checkpoint began during the startup check, before any replica was open. It
+stored every replayed entry as unapplied, and held them while applying made a second copy in the
+cache's pages. Checkpoints now start when the node serves. Test:
+`startingNodeDoesNotCheckpointEntriesThatItHasYetToApply`.
+
 ## Controllers that stop together
 
 Each handed its groups to its best follower, which could be the other one, until the 3 s limit. A
