@@ -50,3 +50,16 @@ failed. The slowest were `CrashRecoveryIT` (270 s) and `DiskRecoveryIT` (248 s).
 
 A line-by-line reading of `raft`, `wal`, `identity`, `coordinator`, `broker` and the producer found no
 wrong answer or loss. Every defect above is in code that the simulator does not run.
+
+## A rolling upgrade from 0.1.0
+
+3 controllers and 3 brokers of commit 6ce0455 were restarted in turn on the new code, each followed by
+the new `verdict health --wait`, while the old `bench` ran `workloads/demo`. One run each, on JDK 17.
+
+| New code | Result |
+|---|---|
+| 6a69938 | `health` reported no quorum after each of the first three nodes. Admin clients sent the new `Poll`, which an old controller cannot decode. |
+| 990466e, where only producers poll | Healthy after every node. 13,795 checkouts committed, none failed or was unknown, and the history check and `verdict audit` passed. |
+
+`FormatCompatibilityTest` allows a new message, and cannot tell who sends it to whom. No test runs two
+releases together, so repeat this before each release.
