@@ -128,7 +128,7 @@ and the fix, and the check no longer has that allowance.
 | 24,000 from 2000000 | 22758aa | 482 | 2: bugs 6 and 8 |
 | 1,000 each, from 3000000 | 26e4019, 6a69938, 2f58c94, ec4b32a | 80 | 0 |
 | 6,000 from 3004000 | 990466e | 121 | 0 |
-| 1,000 each, from 3010000 | b3817b7, d8895b2 | 40 | 0 |
+| 1,000 each, from 3010000 | b3817b7, d8895b2 twice, 0e2aa37 | 80 | 0 |
 
 At 990466e all 29 planted bugs were caught. The last was `open-returns-before-propagation`, at seed 783.
 

@@ -101,6 +101,11 @@ stored every replayed entry as unapplied, and held them while applying made a se
 cache's pages. Checkpoints now start when the node serves. Test:
 `startingNodeDoesNotCheckpointEntriesThatItHasYetToApply`.
 
+A broker that was started on 551 MiB of WAL files wrote a checkpoint of 441 MiB before the change, and
+of 5 MiB after it. Neither version ran out of heap, even with 1,152 MiB, so the failure itself is not
+reproduced. The failed broker had restarted shortly before, and may have loaded such a checkpoint and
+a second long WAL together, which the change also prevents.
+
 ## Controllers that stop together
 
 Each handed its groups to its best follower, which could be the other one, until the 3 s limit. A
