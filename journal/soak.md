@@ -43,7 +43,7 @@ to start instead of 5, so the next fault often took a second node of three (43 s
 in all of run 1). Brokers started as slowly as controllers, so the machine was short of CPU. Whether the host
 or the small cache caused that was not measured.
 
-Seven of run 1's 180 pauses delayed deliveries for 6 s. In the three that were examined, a killed node was only
+Eight of run 1's 180 pauses delayed deliveries for 6 s. In the three that were examined, a killed node was only
 just returning.
 
 ## The full size
