@@ -55,6 +55,11 @@ delivered three times: live, in the re-read, and through the copy.
 | 4 | separate machines, 350 s | 09b0bad | 40,000/s offered | 189,032 on one recorder | 108,776 | 484 | Both recorders passed. The other one's counts were not kept, except for its 1,043,296 records. |
 | 5 | one machine, as run 3 | 27fbd23 | none | 145,853 | 89,746 | 640 | Passed. |
 | 6 | separate machines, brokers with 8 cores, 555 s | 785461d | 40,000/s offered | 1,275,578 | 688,095 | 742 | No wrong answer or loss. 2 late resolutions and 10,664 late deliveries: findings 2 and 5. |
+| 7 | separate machines, brokers with 4 cores, 454 s | 7c14d74 | 40,000/s offered, which saturated the load machines' network | 729,862 | 442,478 | 404 | Both recorders passed. |
+| 8 | separate machines, brokers with 2 cores, 530 s | d8895b2 | 40,000/s offered to saturated brokers, with a retry backlog of up to 700,000 | 710,638 | 376,095 | 561 | Both recorders passed. |
+| 9 | one machine, as run 3, 150 s | ec4b32a | 15,000/s | | | | A broker ran out of heap while it started: finding 6. The script then failed before the re-read, so nothing was checked. |
+| 10 | the same, to catch finding 6 with a heap dump | ec4b32a | 15,000/s | 109,244 | 64,030 | 7 | Passed; the finding did not recur. |
+| 11 | the same | d8895b2 | 15,000/s | 113,433 | 66,309 | 12 | Passed. |
 
 | Run | Faults |
 |---|---|
@@ -64,14 +69,21 @@ delivered three times: live, in the re-read, and through the copy.
 | 4 | Three controllers isolated; clocks stepped by ±10 days and back; a partition between racks; power loss of every node; a recorder isolated; a broker wiped; a controller wiped while two others were paused; three controllers paused. |
 | 5 | As run 3, with two kills of all nodes. |
 | 6 | Three controllers isolated; one-way partitions in each direction; four partial partitions; a recorder isolated; clocks stepped by ±10 days and back; power loss of every node with slow disks, after which three controllers ran for 20 s without a broker; power loss of two racks; a controller and a broker restored from old copies, which both detected; a controller's and a broker's disk filled; SIGTERM; pauses of three and of two controllers; a broker wiped; a controller's machine replaced; a last power loss of every node before the re-read. |
+| 7, 8 | As run 6, with one partial partition, 30 s of three controllers without a broker, and a controller wiped instead of replaced. |
+| 9 to 11 | As run 5, and a kill of all nodes before the re-read. |
 
-| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 |
-|---|---|---|---|---|---|
-| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s |
-| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** |
-| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** |
-| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s |
-| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms |
+| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 |
+|---|---|---|---|---|---|---|---|---|
+| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
+| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s |
+| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s |
+| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s |
+| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms |
+
+The background load's own history was not checked in runs 7 and 8. Its progress shows what a wiped broker costs.
+In run 7, at 20,000/s, the slowest load process's commit p99 per second was mostly 60 to 110 ms before the wipe, up to
+516 ms in the 4 s after the kill, and 140 to 200 ms for the next 6 s, while the broker copied its data. In run 8, at
+15,000/s on brokers that were already near saturation, it went from 115 to 540 ms to 2.9 s, and then to 230 to 800 ms.
 
 900 fresh simulator seeds (730000 to 730899, 18 simulated hours) passed on 27fbd23. Before that, seeds
 450 and 720971 had failed because a producer that opened just after a full disk was refused for
@@ -97,7 +109,7 @@ Reading the other users of the wall clock showed that a new group coordinator wh
 expired consumer offsets. That was fixed too (cd5a770). Run 4 stepped clocks past the retention time
 of 7 days, lost nothing, and ended with its disks at 28%.
 
-### 2. Resolutions were late under overload (reduced, not removed)
+### 2. Resolutions were late under overload (fixed)
 
 Run 1 offered more than its 9 brokers could carry once a backlog had built up: 500,000 checkouts were
 pending, commit calls timed out, and throughput fell to between 5,000 and 30,000 per second. Most of
@@ -112,14 +124,16 @@ It did in run 6. When the brokers returned from a 30 s outage, the background lo
 backlog against controllers that had just restarted. Key resolutions then took 3 to 9 s, and two took
 10.1 and 10.2 s. Only one query of a transaction handle in that period was seen to take over 3 s.
 That points at the key store's worker, where a key resolution waits behind the key reads of up to
-200,000 pending commits. Serving resolutions first there is the next thing to try.
+200,000 pending commits. Resolutions now overtake those commits (baa80a0), and producers
+refuse the excess of an overload (ec4b32a). Runs 7 and 8 repeated the scenario, and took 5.7 s at most.
 
-### 3. Deliveries were late on an overloaded replica set (open)
+### 3. Deliveries were late on an overloaded replica set (not seen again)
 
 In run 1, five records reached a recorder 22 s after its isolation had ended. The other recorder had
 gaps of up to 18 s on the same partitions. The cause was not isolated: it may be the overload, or the
 recorder's consumer timeout of 3 s with large fetches. The 55 late deliveries of run 2, up to 24 s,
-followed the power loss of every node while disks were full. Finding 5 may be the cause of both.
+followed the power loss of every node while disks were full. Finding 5 may be the cause of both, since an
+isolated consumer also returns to its bootstrap addresses. Runs 7 and 8 had no late delivery.
 
 ### 4. `bench` saw commit calls return after 10.14 s
 
@@ -127,7 +141,7 @@ In run 2, 567 of the background load's calls exceeded 10 s, on event loops that 
 shared and saturated. The client guide excepts that case. The default `commit.timeout.ms` has since
 been lowered (d478d0d). No call of a recorder took more than 9.62 s.
 
-### 5. A consumer stalled on single partitions after the power loss of every node (open)
+### 5. A consumer stalled on single partitions after the power loss of every node (fixed)
 
 In run 6, one recorder's consumer received nothing from two of its 36 partitions for 150 and 160 s
 after the brokers had returned. The other's stalled on six, for 30 to 85 s. Nothing was lost or
@@ -141,12 +155,24 @@ reordered. What is known:
 - The last stable offset had advanced: each recorder read a partition on which the other was stalled.
 - The stalls ended during leader moves, a reconnection, or the next power loss.
 
-The cause was not found. The suspects are a `PartitionWatch` that stays blocked or suspended, or that
-never wins the node's response budget from lagging consumers; a disk read that fails repeatedly for
-one offset; and the stock consumer's position validation. The same power loss did not cause it in run
-4, nor did kills of all nodes on one machine, nor three restarts of all brokers there with one broker
-ahead of the others (a run that was cut short before its check). To find it, repeat run 6's power loss with the consumer's
-debug log, which the recorder discards, and log failed reads in `PartitionWatcher.completeRead`.
+A fetch session that had been opened by topic name accepted later requests by topic id, and the client then
+skipped some partitions' records (771a03b; [the details](bugs-found-by-fault-tests.md)). None of the suspects at the
+time was right: a blocked `PartitionWatch`, a failing disk read, or the consumer's position validation. The stall
+had appeared in only one of several such power losses, so the evidence for the fix is `KafkaFailoverIT`, more than
+the passes of runs 7 and 8. The recorder used to discard its clients' log, and now keeps it.
+
+### 6. A broker ran out of heap while it started (likely cause fixed)
+
+In run 9, a broker with the local cluster's default heap of 1,536 MiB was killed 17 s after a restart, while it
+caught up under a retry backlog. Its next start ended with `OutOfMemoryError` before it served. The check's script
+deleted the data directory, and the failure never recurred, on the old code either. [A likely cause](hardening.md#a-broker-ran-out-of-heap-while-it-started)
+was found by reading, and fixed in 0fd34b4.
+
+### 7. A rebuilt replica kept its copy for a second retention period (reduced)
+
+In run 7, a rebuilt broker held 4.2 GB of segments while its peers' whole directories had 2.1 to 2.4 GB. Copied
+segments aged from the time of the copy. They now expire when a peer has deleted them (990466e), but only as
+whole segments.
 
 ## Mistakes in the check itself
 
@@ -168,9 +194,9 @@ also reverted together and run on 2,000 fresh seeds (700000 to 700599, 710000 to
 | Change | As strict as before? |
 |---|---|
 | Simulator: queue limit 128 instead of 32 | No, the load is easier, but the change is justified. With 32, seed 711171 fails: a client retries `OVERLOADED` every 200 ms, so the audit's burst drains at 160 per second. The real limit is 200,000 and cannot be set, and bursts still overflow 128. |
-| Simulator: a quorum loss counts from 5 s after a network fault | No. Refusals need the delay, but it also suspended the safety check `COMMIT_WITHOUT_QUORUM`. It now delays only the refusal check. |
+| Simulator: a quorum loss counts from 5 s after a network fault | No. Refusals need the delay, but it also suspended the safety check `COMMIT_WITHOUT_QUORUM`. It then delayed only the refusal check, and has since been removed. |
 | Simulator: backups are discarded when another node is damaged | No. The guarantee excludes only a rollback without any witness, and this dropped a backup when one broker was wiped. It is now discarded only when every other controller has been damaged. |
-| Simulator: a reader skips to the highest log start offset | Yes for permanent topics, where a skip is reported as a loss. On the temporary topic it hides a known defect, corrupt entries that have expired elsewhere. |
+| Simulator: a reader skips to the highest log start offset | Yes for permanent topics, where a skip is reported as a loss. On the temporary topic it hid a defect, corrupt entries that had expired elsewhere. That is fixed, and the reader no longer skips. |
 | Simulator: a controller that ran between two samples is not certainly down | Yes; the earlier premise was false. |
 | 8 s sessions in `workloads/rebalances` | No: the workload changed after a failure. The 25 s limit and all safety checks are the same, and the server's bug was fixed first. The 47 s stall with Kafka's default session is real and documented, and is not about the last stable offset. |
 | An inquiry in `ProducerFencingTest` | Yes. The assertion is the same, and `KafkaProtocolIT` tests the commit without an inquiry. |
@@ -181,3 +207,6 @@ also reverted together and run on 2,000 fresh seeds (700000 to 700599, 710000 to
 | `CrashRecoveryIT` expects `DISK_FULL`; `RandomGroupRequestTest` excuses one error fewer; `TransactionalOffsetTest` expects unstable offsets for every consumer | Stricter. |
 | `TransactionTest` injects `OVERLOADED` instead of `DISK_FULL`; `OutcomeStorageTest` ignores the log indexes of commits; `KafkaProtocolIT` retries `CONCURRENT_TRANSACTIONS` once | Yes. Each follows a deliberate change of behavior that has tests of its own. |
 | `FullDiskTest` expects opening to fail at `max.block.ms`; `GroupCoordinatorTest` waits for the scan of expired offsets | The first follows a fix of the system, within the same 1 s. The second is stricter: it now fails without its fix. |
+| `NodeIdentityTest`, race 11, resets B's connections before the links heal | Yes. It enforces the premise that B lags; the assertions and limits are the same. |
+| 300 producers instead of 100 in `workloads/rebalances`, with the client's default backoff | Yes. The rate, faults and limits are the same, and 100 serial producers could not offer that rate. |
+| `FullDiskBufferTest` no longer expects a failure at the buffer's limit | Yes. The store now refuses log entries instead of halting, which `ShardStoreTest` covers. |

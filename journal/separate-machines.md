@@ -52,7 +52,7 @@ used 3.7 of 8 cores, and no event loop exceeded 85%. By arithmetic, each one rec
 for its announcements to 6,000 producers, 20,000 for its pushes, and 2 per commit. That leaves 11,500
 commits/s each, or 57,000 in all, close to the 53,000 that the run reached. The commit relay
 ([commit-relay.md](commit-relay.md)) removes the last two terms, but its threshold was then 16,000
-commits/s per shard, so it never started. The threshold now counts producers too. The run was not repeated.
+commits/s per shard, so it never started. The threshold now counts producers too. [A second run](#200-brokers-with-the-relay-t7-missed) used it.
 
 **Bug:** each election made the producers open a third connection to a controller. `max.connections` was
 50,000 but the descriptor limit 20,000, so the next file that a controller opened halted it, and all
@@ -166,4 +166,50 @@ once per cell for 20 s. Its rate was still rising, after 80 to 190 s of load, an
 
 Five controllers served 60 brokers and 600 producers at 175,000 commits/s through the relay, at 3.8 of 8 cores and with
 the busiest event loop at 72%; the brokers' machines were saturated first. With 200 brokers and 6,000 producers they
-stopped at 53,000/s without the relay. That size with the relay, and so T7, remains unmeasured.
+stopped at 53,000/s without the relay. The next section has that size with the relay.
+
+## 200 brokers with the relay (T7): missed
+
+One run of d8895b2 on 255 machines: 5 controllers of 8 cores, 188 brokers of 2 cores and 12 of 4, and 50 load
+machines of 4 cores (8 for the leader) with two processes each. It had 20,001 partitions, 6,000 producers and 100
+consumers. These differed from the defaults: one event loop per broker, `retry.timeout=2s`, 2 GiB initial heaps for
+the load, and the 12 busiest stock partitions were reassigned to the larger brokers, since the busiest takes 7% of
+that topic. Each step lasted 15 s after a ramp of 4 s, so the JVMs were barely warm. Latencies are the medians of
+the seconds' percentiles.
+
+| Arrivals/s | Commits/s | Failed/s | p50 | p99 |
+|---|---|---|---|---|
+| 50,000, with connections still opening | 49,500 | 0 | 311 ms | 819 ms |
+| **100,000** | **99,700** | under 1 | **436 ms** | **1,262 ms** |
+| 150,000 | 110,900 | 38,900 | 2.3 s | infinite |
+| 200,000 | 146,200 | 51,900 | 1.9 s | infinite |
+| 260,000 | 135,700 | 121,600 | 20 s | infinite |
+| 320,000 | 119,200 | 200,500 | infinite | infinite |
+| 400,000 | 106,900 | 280,700 | infinite | infinite |
+
+The run **failed** its check, so these figures do not count as a result. Of 15.1 million commits, none was wrong, lost or
+delivered late, and every outcome was resolved. But 52 calls returned after more than 10 s, the longest after 11.2 s.
+The five that the report lists came from one load process, between 71 and 82 s, whose 60 producers shared an event loop
+that `bench` supplies. Its machine lost up to 0.7 cores to the hypervisor then. Why the loop was late was not measured.
+
+Unlike the first run, this one did not collapse. There was no election and no broker was declared down. The producers
+refused the excess, and every call had returned 4 s after the load ended. But throughput fell by a quarter from its peak.
+
+| Per machine, median / busiest | At 100,000/s | At 200,000/s offered |
+|---|---|---|
+| Controller: packets received | 30,200 / 31,500 | 28,700 / 30,200 |
+| Controller: cores of the tunnel; of the node; of its busiest thread | 0.71 / 0.86; 2.0 / 2.4; 0.51 / 0.65 | 0.75 / 0.83; 2.3 / 2.7; 0.54 / 0.73 |
+| 2-core broker: packets received; busy cores | 6,100 / 7,900; 1.2 / 1.4 | 7,500 / 10,300; 1.2 / 1.4 |
+| Leader of the busiest partition: packets received; busy cores | 24,300; 2.3 | 34,100; 2.3 |
+| Load machine: packets sent; cores of the tunnel | 18,600 / 21,700; 0.55 / 0.67 | 28,700 / 32,000; 0.69 / 0.79 |
+
+**The controllers' network is still the most likely limit.** A machine's tunnel was never seen to use more than one
+core. At the step to 150,000/s it reached 1.0 on the controller that also led the metadata log, which then retransmitted
+up to 5,700 segments a second; that is when the late calls began. The relay does keep the packet rate flat, but at
+about 30,000 a second already at 50,000 commits/s. That floor presumably comes from 6,000 producers' quorum polls and
+from the paced traffic of 200 brokers, and was not broken down. No event loop averaged over 76%, so at the later steps
+the producers' admission limit may have held the rate below the cluster's capacity.
+
+**Wrong guess:** that a rehearsal at 6% of the size would predict the rate. 12 brokers, 360 producers and 3 controllers
+of 2 cores, with every commit relayed, passed their check at up to 22,000/s, and had a p99 of 70 to 90 ms at 6,000/s.
+That scales to 367,000/s and 100,000/s. It had a sixteenth of the controllers' connections.
