@@ -73,5 +73,8 @@ now asks Kafka's `DefaultSslEngineFactory.shouldBeRebuilt`, which compares modif
   it would let the first connection after an idle period use a trust store that is arbitrarily old.
 - Kafka's `SslFactory.reconfigure` can validate the new stores by a handshake with the old ones. That
   would refuse a renewal once the old certificate has expired, which is when it is most needed.
+- For a missing file, `shouldBeRebuilt` logs an error with a stack trace. A closed client is checked
+  until it is garbage collected, so deleting its stores logged that every 5 s. A missing file now gives
+  one warning and skips the comparison (`TlsContextTest`).
 
 `CertificateRenewalIT` replaces every store under running nodes and a running client.

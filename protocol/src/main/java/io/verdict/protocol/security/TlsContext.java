@@ -2,7 +2,10 @@ package io.verdict.protocol.security;
 
 import io.verdict.protocol.net.Address;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class TlsContext {
   private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
   private static final ConfigDef DEFINITION = new ConfigDef().withClientSslSupport();
+  private static final List<String> STORE_LOCATION_PROPERTIES =
+      List.of(SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG, SslConfigs.SSL_TRUSTSTORE_LOCATION_CONFIG);
 
   /** Reads the files on the JDK's shared threads, because an event loop never waits for a disk. */
   private static final Executor RELOAD_EXECUTOR =
@@ -38,6 +43,7 @@ public final class TlsContext {
   private final Map<String, Object> values;
   private final String hostVerification;
   private volatile DefaultSslEngineFactory factory;
+  private boolean isStoreFileMissing;
 
   /** Loads the stores, or throws {@link IllegalArgumentException}. Ignores other properties. */
   public TlsContext(Map<String, ?> properties) {
@@ -84,14 +90,29 @@ public final class TlsContext {
         });
   }
 
-  private void reloadChangedStores() {
+  void reloadChangedStores() {
     try {
-      if (factory.shouldBeRebuilt(values)) {
+      if (checkStoreFilesExist() && factory.shouldBeRebuilt(values)) {
         factory = createFactory(values);
         LOG.info("Reloaded the TLS key store and trust store");
       }
     } catch (RuntimeException failure) {
       LOG.warn("Keeping the previous TLS stores: {}", failure.getMessage());
     }
+  }
+
+  /** Warns once of a missing file, for which Kafka's factory would log an error at every check. */
+  private boolean checkStoreFilesExist() {
+    for (String property : STORE_LOCATION_PROPERTIES) {
+      if (values.get(property) instanceof String location && !Files.exists(Path.of(location))) {
+        if (!isStoreFileMissing) {
+          LOG.warn("Keeping the previous TLS stores: {}={} does not exist", property, location);
+        }
+        isStoreFileMissing = true;
+        return false;
+      }
+    }
+    isStoreFileMissing = false;
+    return true;
   }
 }
