@@ -69,17 +69,6 @@ public final class Codec<T> {
     }
   }
 
-  /** Appends {@code value} to {@code target}. */
-  public void encode(T value, ByteBuf target) {
-    ByteWriter writer = WRITERS.get();
-    try {
-      format.write(writer, value);
-      target.writeBytes(writer.getArray(), 0, writer.getSize());
-    } finally {
-      writer.clear();
-    }
-  }
-
   /** Appends {@code value} to {@code writer}. */
   public void encode(T value, ByteWriter writer) {
     format.write(writer, value);

@@ -113,9 +113,8 @@ class CodecTest {
   }
 
   @Test
-  void encodesToByteBuf() {
-    ByteBuf buffer = Unpooled.buffer();
-    CODEC.encode(new Positive(7), buffer);
+  void decodesFromByteBuf() {
+    ByteBuf buffer = Unpooled.wrappedBuffer(CODEC.encode(new Positive(7)));
     assertThat(CODEC.decode(buffer)).isEqualTo(new Positive(7));
     assertThat(buffer.isReadable()).isFalse();
   }
