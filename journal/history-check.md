@@ -56,6 +56,8 @@ widens the bound; it cannot cause a false alarm.
   `commitRecords` can retry. Without think time or retries the intervals of one producer are disjoint.
 - **The end of a run** waits for the number of records that producers saw committed. Waiting for the
   end offsets alone would trust a stuck last stable offset.
+- **A killed or paused producer** is excused from promise 1 only if that happened within the call's
+  10 s. The first version accepted any later outage, which hid a call that had already hung.
 - **An unresolved `UNKNOWN` fails the check**, since a lost transaction would look the same.
 
 ## Retries in the generator
@@ -79,8 +81,8 @@ latencies were not comparable):
 
 ## Evidence that the check can fail
 
-`HistoryCheckerTest` appends each of 48 corruptions to a valid history and expects exactly the named
-violations, in memory and with buckets of 3 rows; 17 unusual but legal histories must pass. It found
+`HistoryCheckerTest` appends each of 50 corruptions to a valid history and expects exactly the named
+violations, in memory and with buckets of 3 rows; 19 unusual but legal histories must pass. It found
 one bug in the checker: another attempt's `COMMITTED` was taken as the commit time of a second
 winner, which added a false `UNREQUESTED_COMMIT` to a true `KEY_COMMITTED_TWICE`. `FileHistoryTest`
 truncates a stream at every length and flips a bit in every byte.

@@ -38,7 +38,7 @@ final class AnswerChecker {
     if (answer.call() == Call.COMMIT) {
       if (begin.api() != Api.KAFKA
           && answer.timeNanos() - startNanos > TimeLimits.COMMIT_NANOS
-          && !facts.hasOutage(begin.producer(), startNanos, answer.timeNanos())) {
+          && !hasOutageBeforeDeadline(begin, startNanos)) {
         findings.addViolation(Violation.LATE_ANSWER, describeDuration(answer), answer);
       }
     } else if (answer.call() == Call.RESOLVE || answer.call() == Call.RESOLVE_KEY) {
@@ -65,7 +65,7 @@ final class AnswerChecker {
     }
     if (commitCall != null
         && attempt.producerAnswer == null
-        && !facts.hasOutage(begin.producer(), commitCall.timeNanos(), Long.MAX_VALUE)) {
+        && !hasOutageBeforeDeadline(begin, commitCall.timeNanos())) {
       findings.addViolation(Violation.MISSING_ANSWER, "The call did not return", begin, commitCall);
     }
     if (begin.api() != Api.KAFKA) {
@@ -94,6 +94,13 @@ final class AnswerChecker {
       findings.addViolation(
           Violation.COMMIT_WITHOUT_QUORUM, "Committed by " + commitNanos + " ns", commitCall, loss);
     }
+  }
+
+  /** An outage that starts after a commit call's deadline does not excuse that call. */
+  private boolean hasOutageBeforeDeadline(Begin begin, long callStartNanos) {
+    long deadlineNanos =
+        begin.api() == Api.KAFKA ? Long.MAX_VALUE : callStartNanos + TimeLimits.COMMIT_NANOS;
+    return facts.hasOutage(begin.producer(), callStartNanos, deadlineNanos);
   }
 
   private void checkRefusal(Attempt attempt) {

@@ -122,7 +122,7 @@ public sealed interface Event {
 
   /**
    * A producer was paused until {@code endNanos}, or killed if both times are equal. Its calls that
-   * overlap the interval need not return.
+   * overlap the interval before their deadline need not return.
    */
   record ProducerOutage(long timeNanos, long endNanos, int producer) implements Event {}
 

@@ -82,6 +82,22 @@ class HistoryCheckerTest {
             },
             Violation.MISSING_ANSWER),
         new Scenario(
+            "the producer was killed after the commit was overdue",
+            fixture -> {
+              fixture.begin().callCommit();
+              long killNanos = fixture.advanceSeconds(11);
+              fixture.add(new ProducerOutage(killNanos, killNanos, 0));
+            },
+            Violation.MISSING_ANSWER),
+        new Scenario(
+            "the producer was paused after the commit was overdue",
+            fixture -> {
+              var attempt = fixture.begin().callCommit().waitSeconds(11);
+              fixture.add(new ProducerOutage(fixture.advanceTime(), fixture.advanceTime(), 0));
+              attempt.answerCommit(ABORTED);
+            },
+            Violation.LATE_ANSWER),
+        new Scenario(
             "aborted, then committed",
             fixture -> fixture.begin().commit(ABORTED).ask(STATUS, COMMITTED),
             Violation.CHANGED_ANSWER,
@@ -393,6 +409,20 @@ class HistoryCheckerTest {
               fixture.openProducer(0, 2);
               attempt.answerCommit(COMMITTED).deliverAll();
               fixture.begin(2, Api.TRANSACTION).commit(COMMITTED).deliverAll();
+            }),
+        new Scenario(
+            "producer paused before the commit was overdue",
+            fixture -> {
+              var attempt = fixture.begin().callCommit().waitSeconds(9);
+              fixture.add(new ProducerOutage(fixture.advanceTime(), fixture.advanceSeconds(5), 0));
+              attempt.answerCommit(ABORTED);
+            }),
+        new Scenario(
+            "Kafka producer killed during a long commit",
+            fixture -> {
+              fixture.begin(0, Api.KAFKA).callCommit();
+              long killNanos = fixture.advanceSeconds(11);
+              fixture.add(new ProducerOutage(killNanos, killNanos, 0));
             }),
         new Scenario(
             "killed producer",
