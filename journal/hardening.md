@@ -113,6 +113,14 @@ stopping node now never campaigns. Named as a successor, it tells the other vote
 so they elect at once. Reporting the shutdown in heartbeats was the alternative, but a heartbeat is up
 to 190 ms late, and the handover starts after 50 ms.
 
+## Unregistered brokers stayed witnesses
+
+A node never removed an address from its `witnesses` file. Every start queried each broker that had
+ever existed, and waited the full second if one of those hosts was gone. A node now removes an address
+when it sees that broker leave the metadata (`stopsQueryingAnUnregisteredBrokerAtStart`). Removing
+every address that the metadata lacks would also cover a node that was down at the time, but stale
+metadata could then discard a live witness.
+
 ## Catching up by snapshot under load
 
 3 controllers and 3 brokers took 2,000 checkouts a second with 4 KiB orders, on 60 partitions with 20 s

@@ -6,6 +6,8 @@ import io.verdict.protocol.message.NodeMessage.PositionConfirmation;
 import io.verdict.protocol.message.NodeMessage.PositionReport;
 import io.verdict.protocol.message.NodeMessage.StartupAnswer;
 import io.verdict.protocol.message.NodeMessage.StartupQuery;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
@@ -15,6 +17,7 @@ import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +35,7 @@ public final class Witness implements PositionWitness {
   private final Worker worker;
   private final Address address;
   private final Map<Connection, Long> reportedPositions = new LinkedHashMap<>();
+  private List<BrokerMetadata> previousBrokers = List.of();
   private volatile boolean saving;
 
   /** Starts on the calling loop; {@code worker} is the one that writes the identity file. */
@@ -58,6 +62,10 @@ public final class Witness implements PositionWitness {
     context.loop().scheduleRepeating(INTERVAL_NANOS, this::reportPosition);
     if (context.loopIndex() == 0) {
       context.loop().scheduleRepeating(INTERVAL_NANOS, this::saveStore);
+      context
+          .loop()
+          .scheduleRepeating(
+              INTERVAL_NANOS, () -> removeUnregisteredBrokers(context.cluster().getMetadata()));
     }
   }
 
@@ -115,6 +123,16 @@ public final class Witness implements PositionWitness {
         entry.getKey().send(new PositionReport(address, position));
       }
     }
+  }
+
+  /** Acts only on an observed removal, because stale metadata also lacks new brokers. */
+  private void removeUnregisteredBrokers(ClusterMetadata metadata) {
+    for (BrokerMetadata broker : previousBrokers) {
+      if (metadata.getBroker(broker.nodeId()) == null) {
+        store.removeAddress(broker.nodeId());
+      }
+    }
+    previousBrokers = List.copyOf(metadata.getBrokers());
   }
 
   private void saveStore() {

@@ -45,6 +45,11 @@ public final class WitnessStore {
     dirty |= !address.equals(addressByNodeId.put(nodeId, address));
   }
 
+  /** Stops querying {@code nodeId} at start. Its evidence is kept, in case its disk returns. */
+  synchronized void removeAddress(int nodeId) {
+    dirty |= addressByNodeId.remove(nodeId) != null;
+  }
+
   /**
    * Records a position and returns null, unless there is evidence of another run of the directory.
    * That evidence is kept and returned: only the node's confirmation may replace it.

@@ -3,12 +3,19 @@ package io.verdict.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.NodeMessage.StartupAnswer;
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
+import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
+import io.verdict.server.runtime.LoopContext;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,6 +221,43 @@ class NodeIdentityTest {
     scenario.waitUntil(Duration.ofSeconds(5), outcome::isDone);
     assertThat(outcome.join()).isInstanceOf(Committed.class);
     scenario.checkPromises();
+  }
+
+  @Test
+  void stopsQueryingAnUnregisteredBrokerAtStart() {
+    Scenario scenario = Scenario.startCluster(3, 4, 1);
+    SimulatedNode node = scenario.cluster.controllers.get(0);
+    SimulatedNode broker = scenario.cluster.brokers.get(3);
+    int brokerId = broker.getNodeId();
+    scenario.runFor(Duration.ofSeconds(2));
+    broker.killProcess();
+    performOperation(scenario, new DrainBroker(brokerId, true));
+    scenario.runFor(Duration.ofSeconds(20));
+    performOperation(scenario, new UnregisterBroker(brokerId));
+    scenario.runFor(Duration.ofSeconds(2));
+    // A query to an unreachable host would delay the start by the witness timeout of 1 s.
+    scenario.network.isolateHost(broker.getHost());
+
+    node.killProcess();
+    node.startProcess();
+    scenario.runFor(Duration.ofMillis(800));
+
+    assertThat(node.isServing()).isTrue();
+  }
+
+  private static void performOperation(Scenario scenario, AdminOperation operation) {
+    LoopContext context = scenario.cluster.controllers.get(0).getLoops().get(0).context();
+    CompletableFuture<AdminResponse> response = new CompletableFuture<>();
+    Duration timeout = Duration.ofSeconds(5);
+    context
+        .loop()
+        .execute(
+            () ->
+                context
+                    .cluster()
+                    .sendAdminRequest(operation, false, timeout.toNanos(), response::complete));
+    scenario.waitUntil(timeout, response::isDone);
+    assertThat(response.join().error()).as(response.join().detail()).isEqualTo(ErrorCode.NONE);
   }
 
   @Test
