@@ -149,6 +149,10 @@ deleted while it is a voter and C is not. So a new target set starts a new leade
 reports of the current epoch count. Randomized retargeting under faults does not hit this window
 (six seeds pass without the rule), so `PlacementTest` checks the rule directly.
 
+A requested reassignment did not check the limit on replicas per broker, and one broker above that limit
+makes every topic creation fail. It now checks its new brokers. A drain still ignores the limit, because
+restoring a lost broker's replicas matters more.
+
 ## On real processes
 
 One 60 s run on a busy machine: 3 controllers, 6 brokers, 108 partitions, 1,000 txn/s, with a broker

@@ -207,12 +207,17 @@ final class AdminValidator {
       throw createInvalidRequest(
           "The target brokers " + Arrays.toString(targetNodeIds) + " contain a duplicate");
     }
+    Int2IntCounterMap replicaCounts = countReplicas();
     for (int nodeId : targetNodeIds) {
-      if (!requireBroker(nodeId).acceptsReplicas()
-          && !NodeIds.contains(partition.replicaNodeIds(), nodeId)) {
+      if (NodeIds.contains(partition.replicaNodeIds(), nodeId)) {
+        continue;
+      }
+      if (!requireBroker(nodeId).acceptsReplicas()) {
         throw createInvalidRequest(
             "Broker " + nodeId + " is down or draining, so it accepts no new replica");
       }
+      checkLimit(
+          "replicas on broker " + nodeId, replicaCounts.get(nodeId) + 1L, MAX_REPLICAS_PER_BROKER);
     }
     PartitionChanges changes = new PartitionChanges();
     ReassignmentPlanner.setTargets(changes, partition, targetNodeIds);

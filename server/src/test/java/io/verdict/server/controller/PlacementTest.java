@@ -1,6 +1,7 @@
 package io.verdict.server.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -216,6 +217,19 @@ class PlacementTest {
     assertThat(image.getPartition(GroupIds.FIRST_PARTITION).leaderEpoch()).isEqualTo(3);
     assertThat(image.getPartition(GroupIds.FIRST_PARTITION).replicaNodeIds())
         .containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void rejectsReassignmentToABrokerAtTheReplicaLimit() throws Exception {
+    addBrokers(1, 0);
+    performOperation(
+        new CreateTopic("orders", AdminValidator.MAX_REPLICAS_PER_BROKER, 1, Map.of()));
+    addBrokers(1, 0);
+    performOperation(new CreateTopic("stock", 1, 1, Map.of()));
+    performOperation(new ReassignPartition("orders", 0, new int[] {0, 1}));
+
+    assertThatThrownBy(() -> performOperation(new ReassignPartition("stock", 0, new int[] {0})))
+        .hasMessageContaining("10001 replicas on broker 0");
   }
 
   @Test
