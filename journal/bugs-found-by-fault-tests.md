@@ -57,3 +57,12 @@ has a test in `FetchSessionTest`:
 | Its watches also restarted in a fixed order, so the first partitions always took the memory. | The least recently served partitions restart first. |
 
 Disk reads still share one queue. The response budget bounds it, to an eighth of the heap.
+
+## The end of an outage was recorded late
+
+`FaultProfilesIT.refusesWithoutQuorumAndResolvesAfterwards` once found no call pending when the quorum returned,
+although there had been `UNKNOWN` answers. `NodeFaults` polled the killed nodes together, and took the time after the
+slowest reply. With six clusters on six cores, a starting node held a poll for up to 5 s, and one node answered 7 s
+before the other. So every handle could be resolved before the recorded end. Each node now has its own polls, and the
+outage ends when the first successful one was sent. The test is unchanged. T14's last figure can only rise by this, and
+the checker excuses no more time than before.

@@ -89,6 +89,23 @@ Three smaller changes were not measured by themselves:
 - **Refusals** precede serialization. One without a quorum takes no lock, and its message exists in advance: the first
   string concatenation of a call site is linked at run time, on the path of the first refusal.
 
+## Late calls on a supplied loop
+
+In the second run with 200 brokers, 52 commit calls took up to 11.2 s on loops that `bench` supplies. A producer ends its
+overdue calls from a repeating timer. That timer waited behind every earlier one, and timers get 10 ms per iteration. So
+on a loop with 12,000 busy connections and many retry timers, a call can be late although the loop is never blocked.
+
+| Option | Assessment |
+|---|---|
+| A watchdog thread for supplied loops too | Covers every cause, but runs the application's callbacks off the loop that it chose, and only under overload. Not built |
+| A timer budget in proportion to the iteration's I/O time | Shortens the wait without bounding it. Not built |
+| Repeating timers are exempt from the budget and its queue | **Chosen.** A deadline is then late by one iteration at most. The nodes' heartbeats gain the same |
+
+`NativeClientIT.expiresCallOnASuppliedLoopDespiteABacklogOfTimers` fails without it: the call returns after the
+backlog of 30 s. **That this caused the 52 calls is an inference.** Two attempts to make `bench` late on one machine
+failed, with 60 or 600 producers on one loop and 20 or 30% of the responses dropped. The generator's own timer waits in the
+same queue, which limits the backlog unless I/O takes most of an iteration. The run with 200 brokers was not repeated.
+
 ## Resolutions behind a backlog of commits
 
 The independent check saw key resolutions take 10.2 s after an outage. A shard started every commit on

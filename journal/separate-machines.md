@@ -191,10 +191,7 @@ The run **failed** its check, so these figures do not count as a result. Of 15.1
 delivered late, and every outcome was resolved. But 52 calls returned after more than 10 s, the longest after 11.2 s.
 The five that the report lists came from one load process, between 71 and 82 s, whose 60 producers shared an event loop
 that `bench` supplies. Its machine lost up to 0.7 cores to the hypervisor then. Why the loop was late was not measured.
-An untested lead: a producer ends its overdue calls from a timer, which waits behind every earlier timer of the loop, and
-timers get 10 ms per iteration. So a loop that is saturated with I/O and retries can be late without ever being blocked.
-A watchdog thread for supplied loops would hide that from the check, but would run the application's callbacks off the
-loop that it chose, so it was not added.
+[The overload journal](overload.md#late-calls-on-a-supplied-loop) has the likely cause and its fix.
 
 Unlike the first run, this one did not collapse. There was no election and no broker was declared down. The producers
 refused the excess, and every call had returned 4 s after the load ended. But throughput fell by a quarter from its peak.

@@ -3,6 +3,7 @@ package io.verdict.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
@@ -10,6 +11,8 @@ import io.verdict.client.Transaction;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +121,41 @@ class NativeClientIT {
       Committed committed =
           awaitCommit(producer, "key", CompletableFuture.completedFuture(refused));
       assertThat(admin.resolveOutcome(refused.handle()).handle()).isEqualTo(committed.handle());
+    }
+  }
+
+  @Test
+  void expiresCallOnASuppliedLoopDespiteABacklogOfTimers() {
+    // Together they take 30 s, and all are due before the call's deadline.
+    AtomicInteger remainingTimerCount = new AtomicInteger(3_000);
+    try (NettyNetwork network = new NettyNetwork("application", 1, Throwable::printStackTrace)) {
+      EventLoop loop = network.getLoops().get(0);
+      try (VerdictProducer<String, String> producer =
+          VerdictProducer.openAsync(
+                  cluster.createClientProperties(),
+                  new StringSerializer(),
+                  new StringSerializer(),
+                  loop)
+              .join()) {
+        Transaction transaction = beginFlushed(producer);
+        List<LocalNode> majority = cluster.processes().getNodes(Role.CONTROLLER).subList(0, 2);
+        majority.forEach(LocalNode::killProcess);
+        majority.forEach(LocalNode::waitForExit);
+        Runnable slowTimer =
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+              remainingTimerCount.decrementAndGet();
+            };
+        loop.execute(
+            () -> {
+              for (int count = remainingTimerCount.get(); count > 0; count--) {
+                loop.schedule(0, slowTimer);
+              }
+            });
+
+        assertThat(producer.commitTransactionAsync(transaction).join()).isInstanceOf(Unknown.class);
+        assertThat(remainingTimerCount).hasPositiveValue();
+      }
     }
   }
 

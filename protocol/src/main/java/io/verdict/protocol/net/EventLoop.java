@@ -18,7 +18,10 @@ public interface EventLoop extends Clock, Executor {
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Timer schedule(long delayNanos, Runnable task);
 
-  /** Runs {@code task} repeatedly, {@code delayNanos} after the previous run. */
+  /**
+   * Runs {@code task} repeatedly, {@code delayNanos} after the previous run. It does not wait for a
+   * backlog of timers from {@link #schedule}.
+   */
   Timer scheduleRepeating(long delayNanos, Runnable task);
 
   /** Runs {@code task} once at the end of this iteration; such a task may add further ones. */

@@ -32,7 +32,10 @@ public final class NettyLoop implements EventLoop {
 
   private static final int DECODE_BUFFER_BYTES = 256 << 10;
 
-  /** Further due timers wait for the next iteration, so that a backlog of them delays no I/O. */
+  /**
+   * Further due one-time timers wait for the next iteration, so that a backlog of them delays
+   * neither I/O nor the repeating timers, which enforce deadlines and send heartbeats.
+   */
   private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   @SuppressWarnings("UnnecessaryLambda") // Compared by identity.
@@ -50,6 +53,7 @@ public final class NettyLoop implements EventLoop {
   private final ActiveClock activeClock = new ActiveClock(getMonotonicNanos());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<OneTimeTimer> dueTimers = new ArrayDeque<>();
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private int receivedMessageCount;
@@ -68,7 +72,7 @@ public final class NettyLoop implements EventLoop {
         new ManualIoEventLoop(thread, SocketTransport.createIoHandlerFactory()) {
           @Override
           protected boolean canBlock() {
-            return tasks.isEmpty() && beforeFlushTasks.isEmpty();
+            return tasks.isEmpty() && dueTimers.isEmpty() && beforeFlushTasks.isEmpty();
           }
         };
   }
@@ -105,13 +109,14 @@ public final class NettyLoop implements EventLoop {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    return createTimer(ioLoop.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS));
+    return new OneTimeTimer(delayNanos, task);
   }
 
   @Override
   public Timer scheduleRepeating(long delayNanos, Runnable task) {
-    return createTimer(
-        ioLoop.scheduleWithFixedDelay(() -> runGuarded(task), delayNanos, delayNanos, NANOSECONDS));
+    Future<?> future =
+        ioLoop.scheduleWithFixedDelay(() -> runGuarded(task), delayNanos, delayNanos, NANOSECONDS);
+    return () -> future.cancel(false);
   }
 
   @Override
@@ -219,10 +224,6 @@ public final class NettyLoop implements EventLoop {
     ioLoop.terminationFuture().awaitUninterruptibly();
   }
 
-  private static Timer createTimer(Future<?> future) {
-    return () -> future.cancel(false);
-  }
-
   @SuppressWarnings("FutureReturnValueIgnored") // isTerminated reports the completion.
   private void runLoop() {
     try {
@@ -245,7 +246,8 @@ public final class NettyLoop implements EventLoop {
     long startNanos = getMonotonicNanos();
     activeClock.recordTick(startNanos);
     receivedMessageCount = 0;
-    int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS, MAX_TIMER_NANOS);
+    int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS);
+    runDueTimers();
     int taskCount = runSubmittedTasks();
     runAllTasks(beforeFlushTasks);
     runAllTasks(flushTasks);
@@ -257,6 +259,13 @@ public final class NettyLoop implements EventLoop {
     if (waitNanos > 0) {
       LockSupport.parkNanos(waitNanos);
       pacer.recordWakeUpDelay(getMonotonicNanos() - endNanos - waitNanos);
+    }
+  }
+
+  private void runDueTimers() {
+    long deadlineNanos = getMonotonicNanos() + MAX_TIMER_NANOS;
+    while (!dueTimers.isEmpty() && !stopped && getMonotonicNanos() < deadlineNanos) {
+      dueTimers.remove().runUnlessCancelled();
     }
   }
 
@@ -278,6 +287,30 @@ public final class NettyLoop implements EventLoop {
   private void runAllTasks(Queue<Runnable> queue) {
     while (!queue.isEmpty() && !stopped) {
       queue.remove().run();
+    }
+  }
+
+  /** Netty only moves it to {@link #dueTimers}, where it can still be cancelled. */
+  private final class OneTimeTimer implements Timer {
+    private final Runnable task;
+    private final Future<?> future;
+    private boolean isCancelled;
+
+    OneTimeTimer(long delayNanos, Runnable task) {
+      this.task = task;
+      future = ioLoop.schedule(() -> dueTimers.add(this), delayNanos, NANOSECONDS);
+    }
+
+    @Override
+    public void cancel() {
+      isCancelled = true;
+      future.cancel(false);
+    }
+
+    void runUnlessCancelled() {
+      if (!isCancelled) {
+        task.run();
+      }
     }
   }
 }

@@ -369,10 +369,24 @@ class NettyNetworkTest {
   }
 
   @Test
-  void endsIterationDespiteABacklogOfDueTimers() throws Exception {
+  void cancelsTimerThatIsAlreadyDue() throws Exception {
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    List<EventLoop.Timer> timers = new ArrayList<>();
+    clientLoop.execute(
+        () -> {
+          clientLoop.schedule(0, () -> timers.forEach(EventLoop.Timer::cancel));
+          timers.add(clientLoop.schedule(0, () -> events.add("cancelled")));
+          clientLoop.schedule(0, () -> events.add("last"));
+        });
+    assertThat(events.take()).isEqualTo("last");
+  }
+
+  @Test
+  void flushesAndRunsRepeatingTimerDespiteABacklogOfDueTimers() throws Exception {
     int timerCount = 100;
     AtomicInteger completedCount = new AtomicInteger();
     CompletableFuture<Integer> countAtFirstFlush = new CompletableFuture<>();
+    CompletableFuture<Integer> countAtFirstRepetition = new CompletableFuture<>();
     Runnable slowTimer =
         () -> {
           new CompletableFuture<>().completeOnTimeout(true, 2, MILLISECONDS).join();
@@ -384,9 +398,13 @@ class NettyNetworkTest {
           for (int index = 0; index < timerCount; index++) {
             clientLoop.schedule(0, slowTimer);
           }
+          clientLoop.scheduleRepeating(
+              MILLISECONDS.toNanos(20),
+              () -> countAtFirstRepetition.complete(completedCount.get()));
         });
 
     assertThat(countAtFirstFlush.get()).isLessThan(timerCount);
+    assertThat(countAtFirstRepetition.get()).isLessThan(timerCount);
   }
 
   @Test

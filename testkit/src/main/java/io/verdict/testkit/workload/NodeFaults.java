@@ -33,6 +33,8 @@ final class NodeFaults {
 
   private record LastingFault(long faultId, Map<Integer, Fault> faults, long endNanos) {}
 
+  private record Poll(long sendNanos, CompletableFuture<Reply> reply) {}
+
   private final FaultClient client;
   private final OutageLog outages;
   private final LongSupplier runClock;
@@ -148,29 +150,39 @@ final class NodeFaults {
     return firstReturnNanos;
   }
 
+  /**
+   * Returns when the first successful poll was sent. A starting node may take seconds to answer,
+   * and to serve clients meanwhile, so the time of a reply would understate the recovery time.
+   */
   private long waitForNodes(Set<Integer> nodeIds, long outageStartNanos)
       throws IOException, InterruptedException {
     long deadlineNanos = runClock.getAsLong() + RECOVERY_TIMEOUT.toNanos();
     long firstReturnNanos = Long.MAX_VALUE;
-    List<Integer> waitingIds = new ArrayList<>(nodeIds);
-    while (!waitingIds.isEmpty()) {
-      List<Reply> replies = client.sendRequests(waitingIds, new GetFaults());
-      long nowNanos = runClock.getAsLong();
-      for (Reply reply : replies) {
+    Map<Integer, Poll> polls = new TreeMap<>();
+    nodeIds.forEach(nodeId -> polls.put(nodeId, sendPoll(nodeId)));
+    while (!polls.isEmpty()) {
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      for (Poll poll : polls.values().stream().filter(sent -> sent.reply().isDone()).toList()) {
+        Reply reply = poll.reply().join();
+        long nowNanos = runClock.getAsLong();
         if (reply.error() == null) {
-          firstReturnNanos = Math.min(firstReturnNanos, nowNanos);
-          waitingIds.remove((Integer) reply.nodeId());
+          firstReturnNanos = Math.min(firstReturnNanos, poll.sendNanos());
+          polls.remove(reply.nodeId());
           outages.addPossibleOutage(reply.nodeId(), outageStartNanos, nowNanos);
           downNodeIds.remove(reply.nodeId());
           restoreFaults(reply.nodeId());
+        } else if (nowNanos > deadlineNanos) {
+          throw new IOException(reply.error());
+        } else {
+          polls.put(reply.nodeId(), sendPoll(reply.nodeId()));
         }
       }
-      if (nowNanos > deadlineNanos) {
-        FaultClient.checkReplies(replies);
-      }
-      Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     return firstReturnNanos;
+  }
+
+  private Poll sendPoll(int nodeId) {
+    return new Poll(runClock.getAsLong(), client.sendRequest(nodeId, new GetFaults()));
   }
 
   private void restoreFaults(int nodeId) throws IOException {
