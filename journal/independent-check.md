@@ -29,6 +29,20 @@ down, the expiry of keys and key handles, corrupt disks, `recover`, reassignment
 interrupted and closed clients, security, the HTTP API, input limits and performance figures. The
 project's own tests cover those.
 
+A second model that had written none of the code compared this list with the brief, the README and
+`docs/guarantees.md` at a6dfc35, and made the runs from 12 on. The check also leaves out these:
+
+| Source | Not checked |
+|---|---|
+| 3 | That a group keeps committing after the loss of a minority of its disks, and that a rebuild ends. A partition that aborts every write violates nothing here; see finding 8. |
+| 1 | Commit calls on an event loop that the application supplies, and how soon an overload is refused. |
+| 2 | The error for a mistyped or foreign handle; a status's shard and abort reason. |
+| 6 | The abort after 2 s of a producer's silence. Only timeout + 15 s is checked. |
+| 7 | `DISK_FULL` from a majority of full disks. The 2.4 s are checked as 3 s from the fault, and "at once" as 500 ms. |
+| brief; 4, 5, 8 | A transaction on several topics, and a key or `transactional.id` that two processes share. A recorder writes to one topic, with keys and ids of its own. |
+| brief | 60 brokers, and 300 ms disk stalls with 50 ms of jitter. |
+| README | The checkout example's reconciliation. |
+
 ## Method
 
 A recorder has 16 producers and 400 to 600 threads, and one monotonic clock, so every order that it
@@ -60,6 +74,7 @@ delivered three times: live, in the re-read, and through the copy.
 | 9 | one machine, as run 3, 150 s | ec4b32a | 15,000/s | | | | A broker ran out of heap while it started: finding 6. The script then failed before the re-read, so nothing was checked. |
 | 10 | the same, to catch finding 6 with a heap dump | ec4b32a | 15,000/s | 109,244 | 64,030 | 7 | Passed; the finding did not recur. |
 | 11 | the same | d8895b2 | 15,000/s | 113,433 | 66,309 | 12 | Passed. |
+| 12 | separate machines, brokers with 2 cores, 530 s | a6dfc35 | 40,000/s offered to saturated brokers, a median of 29,500/s committed, with a retry backlog of up to 790,000 | 658,741 | 312,123 | 421 | Both recorders passed, and `verdict audit` found no disagreement in 13.7 million markers. **31 partitions of the background load had no leader for 99 s: finding 8.** |
 
 | Run | Faults |
 |---|---|
@@ -71,16 +86,17 @@ delivered three times: live, in the re-read, and through the copy.
 | 6 | Three controllers isolated; one-way partitions in each direction; four partial partitions; a recorder isolated; clocks stepped by ±10 days and back; power loss of every node with slow disks, after which three controllers ran for 20 s without a broker; power loss of two racks; a controller and a broker restored from old copies, which both detected; a controller's and a broker's disk filled; SIGTERM; pauses of three and of two controllers; a broker wiped; a controller's machine replaced; a last power loss of every node before the re-read. |
 | 7, 8 | As run 6, with one partial partition, 30 s of three controllers without a broker, and a controller wiped instead of replaced. |
 | 9 to 11 | As run 5, and a kill of all nodes before the re-read. |
+| 12 | As run 8, from a schedule that was written again from this table. |
 
-| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 |
-|---|---|---|---|---|---|---|---|---|
-| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
-| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s |
-| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s |
-| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s |
-| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms |
+| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 | Run 12 |
+|---|---|---|---|---|---|---|---|---|---|
+| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
+| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s | 5.3 s |
+| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s | 8.0 s |
+| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s | 2.2 s |
+| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms | under 1 ms |
 
-The background load's own history was not checked in runs 7 and 8. Its progress shows what a wiped broker costs.
+The background load's own history was not checked in runs 7, 8 and 12. Its progress shows what a wiped broker costs.
 In run 7, at 20,000/s, the slowest load process's commit p99 per second was mostly 60 to 110 ms before the wipe, up to
 516 ms in the 4 s after the kill, and 140 to 200 ms for the next 6 s, while the broker copied its data. In run 8, at
 15,000/s on brokers that were already near saturation, it went from 115 to 540 ms to 2.9 s, and then to 230 to 800 ms.
@@ -174,6 +190,27 @@ In run 7, a rebuilt broker held 4.2 GB of segments while its peers' whole direct
 segments aged from the time of the copy. They now expire when a peer has deleted them (990466e), but only as
 whole segments.
 
+### 8. Partitions had no leader while a wiped broker was rebuilt (open)
+
+In run 12, 31 of one replica set's partitions had no serving leader from the wipe of one broker until the
+last power loss, 99 s later, although both other voters were up. They served again about 20 s after the restart. The
+background load's commit p99 was 9.1 s meanwhile, and its undelivered count reached 1.2 million. No answer
+was wrong. The recorders' partitions were not among the 31, and no violation describes a partition that only
+fails its writes. The logs show:
+
+- One surviving voter was far behind in those groups, 3 minutes after its rack's power loss and 1 minute after a SIGTERM.
+  It installed snapshots just after the wipe, so a commit needed reads from the other survivor's disk.
+- The controller moved the 31 leaderships 17 times for `NO_QUORUM`, every 3.6 to 9.2 s, in turn to all three
+  brokers, the empty one included.
+- The empty broker got its snapshots of those groups 16 s after it was first appointed. The saturated source served about
+  10 snapshots a second then.
+- The source's retention passed the lagging voter again, up to twice per group.
+
+The likely cause was found by reading, and has not been reproduced. `CatchUpThrottle` runs one read at a time, in order, so
+a group without a quorum waits behind the hundreds of groups of a rebuild. `LeaderSelector` gives an appointee at most 8 s,
+whatever its progress, and a read for an ended term is discarded. Once the queue's delay exceeds an appointment, no
+read helps. The brokers had one event loop on 2 saturated cores; the defect may need that.
+
 ## Mistakes in the check itself
 
 - **An outage ended too early.** The first runs declared its end at the command that restarts the
@@ -210,3 +247,5 @@ also reverted together and run on 2,000 fresh seeds (700000 to 700599, 710000 to
 | `NodeIdentityTest`, race 11, resets B's connections before the links heal | Yes. It enforces the premise that B lags; the assertions and limits are the same. |
 | 300 producers instead of 100 in `workloads/rebalances`, with the client's default backoff | Yes. The rate, faults and limits are the same, and 100 serial producers could not offer that rate. |
 | `FullDiskBufferTest` no longer expects a failure at the buffer's limit | Yes. The store now refuses log entries instead of halting, which `ShardStoreTest` covers. |
+| `AnswerChecker` excuses a commit call only for a producer outage within its 10 s (7404d53) | Stricter. The new interval is a subset of the old one for both `LATE_ANSWER` and `MISSING_ANSWER`, stock producers are unchanged, and two new corruptions cover it. A short pause within the 10 s still excuses any delay. |
+| `NodeFaults.waitForNodes` polls each node separately, and ends a fault when the first successful poll was sent (a6dfc35) | Yes. The assertions, the workload and the 2 min timeout are the same, and the old end was wrong. The earlier end makes "a call was pending" easier to meet, but only the report uses it. The checker's outage still ends at each node's reply, and no longer at the slowest one's. Two claims in its journal entry are not exact: a reply is now noticed up to 20 ms later, or after another node's faults are restored; and T14's last figure can also fall, since calls that begin between the two ends no longer count. |
