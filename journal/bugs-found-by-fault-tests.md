@@ -66,3 +66,22 @@ slowest reply. With six clusters on six cores, a starting node held a poll for u
 before the other. So every handle could be resolved before the recorded end. Each node now has its own polls, and the
 outage ends when the first successful one was sent. The test is unchanged. T14's last figure can only rise by this, and
 the checker excuses no more time than before.
+
+## Partitions without a leader during a rebuild
+
+In [run 12 of the independent check](independent-check.md), one broker lost its disk, and 31 partitions then had no
+serving leader for 99 s, although two voters were up. One of the two lagged, and needed reads from the other's disk. Those
+waited about 16 s in `CatchUpThrottle`, a FIFO queue that the rebuild kept filled with hundreds of groups. It ran one
+read at a time, which on a saturated loop is about 10 a second. An appointee is replaced within 9 s, and its queued
+reads are dropped, so the partitions made no progress. The simulator has too few partitions to build such a queue.
+
+| Option | Assessment |
+|---|---|
+| Reads that a quorum waits for start first | **Chosen.** Urgency is evaluated when a read starts, since the other voter can fail while it waits |
+| Four reads at a time, at the same byte rate | **Chosen**, for the case in which every group is urgent. Its gain was not measured by itself |
+| Retention stays pinned while a read waits | **Chosen.** One group installed three snapshots in a row. Not measured by itself |
+| An appointee that is catching up keeps its appointment | Needs a new field in the report, and the read would still wait for 16 s. Not built |
+| The rotation of appointees skips non-voters | Saves a third of the turns, but in a partial partition only the non-voter may reach a majority. Not built |
+
+`CatchUpPriorityTest` has that situation with either voter appointed, with and without a snapshot. Without the
+change, none of the four cases serves within 2 s.

@@ -4,17 +4,27 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the disk reads that serve other replicas one at a time, in order and at a limited rate. Each
- * caller bounds its own number of queued reads.
+ * Runs the disk reads that serve other replicas at a limited rate. Urgent reads start first, and
+ * otherwise the oldest does. Each caller bounds its own number of queued reads.
  */
 final class CatchUpThrottle {
+  /** A read takes several iterations, so one at a time would starve catch-up on a busy loop. */
+  private static final int MAX_RUNNING_COUNT = 4;
+
   private final EventLoop loop;
   private final long bytesPerSecond;
-  private final ArrayDeque<Read> queue = new ArrayDeque<>();
-  private boolean running;
+  private final ArrayDeque<QueuedRead> queue = new ArrayDeque<>();
+
+  /** Includes the completed reads whose successors are waiting for the rate limit. */
+  private int runningCount;
+
+  private long nextStartNanos = Long.MIN_VALUE;
 
   /** An asynchronous read. */
   @FunctionalInterface
@@ -23,31 +33,56 @@ final class CatchUpThrottle {
     void start(IntConsumer onComplete);
   }
 
+  private record QueuedRead(Read read, BooleanSupplier isUrgent) {}
+
   CatchUpThrottle(EventLoop loop, long bytesPerSecond) {
     this.loop = loop;
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  /** Queues {@code read}, which never starts within this call. */
-  void submitRead(Read read) {
-    queue.add(read);
-    if (!running) {
-      running = true;
-      loop.execute(this::startNextRead);
+  /**
+   * Queues {@code read}, which never starts within this call.
+   *
+   * @param isUrgent whether the group cannot commit without it, which may change while it waits
+   */
+  void submitRead(Read read, BooleanSupplier isUrgent) {
+    queue.add(new QueuedRead(read, isUrgent));
+    if (runningCount < MAX_RUNNING_COUNT) {
+      runningCount++;
+      scheduleNextRead();
     }
   }
 
+  private void scheduleNextRead() {
+    long nowNanos = loop.getMonotonicNanos();
+    loop.schedule(Math.max(nextStartNanos, nowNanos) - nowNanos, this::startNextRead);
+  }
+
   private void startNextRead() {
-    Read read = queue.poll();
-    running = read != null;
-    if (read != null) {
-      long startNanos = loop.getMonotonicNanos();
-      read.start(
-          sizeBytes -> {
-            long nextStartNanos = startNanos + SECONDS.toNanos(sizeBytes) / bytesPerSecond;
-            loop.schedule(
-                Math.max(0, nextStartNanos - loop.getMonotonicNanos()), this::startNextRead);
-          });
+    QueuedRead next = removeNextRead();
+    if (next == null) {
+      runningCount--;
+      return;
     }
+    long startNanos = loop.getMonotonicNanos();
+    next.read()
+        .start(
+            sizeBytes -> {
+              nextStartNanos =
+                  Math.max(nextStartNanos, startNanos)
+                      + SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+              scheduleNextRead();
+            });
+  }
+
+  private @Nullable QueuedRead removeNextRead() {
+    for (Iterator<QueuedRead> iterator = queue.iterator(); iterator.hasNext(); ) {
+      QueuedRead queued = iterator.next();
+      if (queued.isUrgent().getAsBoolean()) {
+        iterator.remove();
+        return queued;
+      }
+    }
+    return queue.poll();
   }
 }

@@ -347,6 +347,12 @@ final class Leader {
         && replicator.getMatchIndex() >= Math.max(polledCommitIndex, termStartIndex);
   }
 
+  /** Returns whether {@code nodeId} is a voter, and no majority is caught up. */
+  boolean isQuorumWaitingFor(int nodeId) {
+    Replicator replicator = findReplicator(nodeId);
+    return replicator != null && replicator.isVoter() && !hasMajority(this::isCaughtUp);
+  }
+
   /** Returns whether the voters are the targets, and none lacks more than recent entries. */
   boolean isFullyReplicated() {
     return voter

@@ -44,7 +44,7 @@ final class LogExporter {
     export = null;
   }
 
-  void handleFetchEntries(Connection connection, long firstIndex) {
+  void handleFetchEntries(Connection connection, int senderId, long firstIndex) {
     if (firstIndex <= log.getBaseIndex() || firstIndex > log.getLastIndex()) {
       sendEntries(connection, firstIndex, List.of());
       return;
@@ -57,6 +57,7 @@ final class LogExporter {
     }
     submitRead(
         new ReadKey(connection, firstIndex),
+        senderId,
         onComplete ->
             replica
                 .getLog()
@@ -85,7 +86,9 @@ final class LogExporter {
             entries));
   }
 
-  private void submitRead(ReadKey key, CatchUpThrottle.Read read) {
+  private void submitRead(ReadKey key, int senderId, CatchUpThrottle.Read read) {
+    // Retransmissions keep the pin while the read waits.
+    replica.getRetentionPin().renewPin();
     if (pendingReads.size() >= MAX_PENDING_READ_COUNT || !pendingReads.add(key)) {
       return;
     }
@@ -103,12 +106,14 @@ final class LogExporter {
                 replica.getRetentionPin().renewPin();
                 read.start(complete);
               }
-            });
+            },
+            () -> replica.isQuorumWaitingFor(senderId));
   }
 
-  void handleFetchSnapshot(Connection connection, FetchSnapshot request) {
+  void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {
     submitRead(
         new ReadKey(connection, request.requestId()),
+        senderId,
         onComplete -> {
           Export current = export;
           boolean continues = current != null && current.id() == request.exportId();

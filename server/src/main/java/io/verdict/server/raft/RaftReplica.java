@@ -107,6 +107,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     return leader;
   }
 
+  /** Returns whether commits wait for {@code nodeId} to catch up, as a voter or an appointee. */
+  boolean isQuorumWaitingFor(int nodeId) {
+    return leader != null ? leader.isQuorumWaitingFor(nodeId) : follower == null;
+  }
+
   RetentionPin getRetentionPin() {
     return retentionPin;
   }
@@ -172,9 +177,9 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     } else if (message instanceof VoteResponse response && election != null) {
       election.handleVoteResponse(connection, response);
     } else if (message instanceof FetchEntries request) {
-      getExporter().handleFetchEntries(connection, request.firstIndex());
+      getExporter().handleFetchEntries(connection, senderId, request.firstIndex());
     } else if (message instanceof FetchSnapshot request) {
-      getExporter().handleFetchSnapshot(connection, request);
+      getExporter().handleFetchSnapshot(connection, senderId, request);
     } else if (message instanceof SnapshotChunk chunk) {
       if (baseIndexRequest != null && baseIndexRequest.id() == chunk.requestId()) {
         baseIndexRequest.callback().accept(chunk.snapshotIndex());

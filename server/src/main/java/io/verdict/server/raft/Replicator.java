@@ -157,15 +157,20 @@ final class Replicator {
     List<LogEntry> entries = log.getCachedEntries(nextIndex, host.getConfig().maxMessageBytes());
     if (!entries.isEmpty()) {
       sendAppend(entries, respondNow, leader.usesDiskReserve());
-    } else if (currentLink.hasCatchUpCapacity()) {
+    } else if (hasCatchUpCapacity()) {
       reading = true;
-      host.getThrottle().submitRead(this::readFromDisk);
+      host.getThrottle().submitRead(this::readFromDisk, () -> replica.isQuorumWaitingFor(nodeId));
     }
     return !entries.isEmpty();
   }
 
+  private boolean hasCatchUpCapacity() {
+    return link != null
+        && (replica.isQuorumWaitingFor(nodeId) ? link.hasCapacity() : link.hasCatchUpCapacity());
+  }
+
   private void readFromDisk(IntConsumer onComplete) {
-    if (probing || link == null || !link.hasCatchUpCapacity()) {
+    if (probing || !hasCatchUpCapacity()) {
       reading = false;
       onComplete.accept(0);
       return;
@@ -325,6 +330,9 @@ final class Replicator {
         && acknowledgedCommitIndex >= leader.getReleasedCommitIndex()) {
       waitStartNanos = NOT_WAITING;
       return false;
+    }
+    if (reading) {
+      replica.getRetentionPin().renewPin(); // The read may wait for longer than a pin lasts.
     }
     if (waitStartNanos == NOT_WAITING) {
       waitStartNanos = nowNanos;
