@@ -75,6 +75,7 @@ delivered three times: live, in the re-read, and through the copy.
 | 10 | the same, to catch finding 6 with a heap dump | ec4b32a | 15,000/s | 109,244 | 64,030 | 7 | Passed; the finding did not recur. |
 | 11 | the same | d8895b2 | 15,000/s | 113,433 | 66,309 | 12 | Passed. |
 | 12 | separate machines, brokers with 2 cores, 530 s | a6dfc35 | 40,000/s offered to saturated brokers, a median of 29,500/s committed, with a retry backlog of up to 790,000 | 658,741 | 312,123 | 421 | Both recorders passed, and `verdict audit` found no disagreement in 13.7 million markers. **31 partitions of the background load had no leader for 99 s: finding 8.** |
+| 13 | one machine, 3 controllers and 6 brokers, 190 s | a6dfc35 | 40,000/s, with a retry backlog of about 600,000 after outages | 99,043 | 48,454 | 162 | Passed. |
 
 | Run | Faults |
 |---|---|
@@ -87,19 +88,24 @@ delivered three times: live, in the re-read, and through the copy.
 | 7, 8 | As run 6, with one partial partition, 30 s of three controllers without a broker, and a controller wiped instead of replaced. |
 | 9 to 11 | As run 5, and a kill of all nodes before the re-read. |
 | 12 | As run 8, from a schedule that was written again from this table. |
+| 13 | As runs 9 to 11, likewise written again. |
 
-| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 | Run 12 |
-|---|---|---|---|---|---|---|---|---|---|
-| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
-| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s | 5.3 s |
-| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s | 8.0 s |
-| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s | 2.2 s |
-| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms | under 1 ms |
+| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 | Run 12 | Run 13 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
+| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s | 5.3 s | 7.2 s |
+| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s | 8.0 s | 9.4 s |
+| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s | 2.2 s | 2.3 s |
+| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms | under 1 ms | under 1 ms |
 
-The background load's own history was not checked in runs 7, 8 and 12. Its progress shows what a wiped broker costs.
+The background load's own history was not checked in runs 7, 8, 12 and 13. Its progress shows what a wiped broker costs.
 In run 7, at 20,000/s, the slowest load process's commit p99 per second was mostly 60 to 110 ms before the wipe, up to
 516 ms in the 4 s after the kill, and 140 to 200 ms for the next 6 s, while the broker copied its data. In run 8, at
 15,000/s on brokers that were already near saturation, it went from 115 to 540 ms to 2.9 s, and then to 230 to 800 ms.
+
+In run 13, the background load committed almost nothing for 4 s, about 45 s after the last restart and without an injected
+fault. The controller moved 366 leaderships for `NO_QUORUM` then. All nodes shared one disk, whose latency was not
+recorded, and the cause is not known. The recorder's scenarios had ended.
 
 900 fresh simulator seeds (730000 to 730899, 18 simulated hours) passed on 27fbd23. Before that, seeds
 450 and 720971 had failed because a producer that opened just after a full disk was refused for
@@ -190,7 +196,7 @@ In run 7, a rebuilt broker held 4.2 GB of segments while its peers' whole direct
 segments aged from the time of the copy. They now expire when a peer has deleted them (990466e), but only as
 whole segments.
 
-### 8. Partitions had no leader while a wiped broker was rebuilt (open)
+### 8. Partitions had no leader while a wiped broker was rebuilt (likely cause fixed)
 
 In run 12, 31 of one replica set's partitions had no serving leader from the wipe of one broker until the
 last power loss, 99 s later, although both other voters were up. They served again about 20 s after the restart. The
@@ -206,10 +212,12 @@ fails its writes. The logs show:
   10 snapshots a second then.
 - The source's retention passed the lagging voter again, up to twice per group.
 
-The likely cause was found by reading, and has not been reproduced. `CatchUpThrottle` runs one read at a time, in order, so
-a group without a quorum waits behind the hundreds of groups of a rebuild. `LeaderSelector` gives an appointee at most 8 s,
+The likely cause was found by reading a6dfc35. `CatchUpThrottle` ran one read at a time, in order, so
+a group without a quorum waited behind the hundreds of groups of a rebuild. `LeaderSelector` gives an appointee at most 8 s,
 whatever its progress, and a read for an ended term is discarded. Once the queue's delay exceeds an appointment, no
 read helps. The brokers had one event loop on 2 saturated cores; the defect may need that.
+
+7aeaf68 [serves such reads first](bugs-found-by-fault-tests.md#partitions-without-a-leader-during-a-rebuild). Runs 12 and 13 precede it.
 
 ## Mistakes in the check itself
 
