@@ -76,6 +76,7 @@ delivered three times: live, in the re-read, and through the copy.
 | 11 | the same | d8895b2 | 15,000/s | 113,433 | 66,309 | 12 | Passed. |
 | 12 | separate machines, brokers with 2 cores, 530 s | a6dfc35 | 40,000/s offered to saturated brokers, a median of 29,500/s committed, with a retry backlog of up to 790,000 | 658,741 | 312,123 | 421 | Both recorders passed, and `verdict audit` found no disagreement in 13.7 million markers. **31 partitions of the background load had no leader for 99 s: finding 8.** |
 | 13 | one machine, 3 controllers and 6 brokers, 190 s | a6dfc35 | 40,000/s, with a retry backlog of about 600,000 after outages | 99,043 | 48,454 | 162 | Passed. |
+| 14 | separate machines, brokers with 2 cores, 530 s | 7aeaf68 | 40,000/s offered to saturated brokers, a median of 31,400/s committed, with a retry backlog of up to 730,000 | 656,735 | 312,404 | 780 | Both recorders passed, and `verdict audit` found no disagreement in 27.4 million markers. No voter lagged at the wipe, so [a separate experiment](#after-the-fix) tested finding 8's fix. |
 
 | Run | Faults |
 |---|---|
@@ -89,16 +90,17 @@ delivered three times: live, in the re-read, and through the copy.
 | 9 to 11 | As run 5, and a kill of all nodes before the re-read. |
 | 12 | As run 8, from a schedule that was written again from this table. |
 | 13 | As runs 9 to 11, likewise written again. |
+| 14 | As run 12, from its scripts and the times in its logs. The partial partition's sides, the order of the one-way directions, the limits of the slow-disk period and of the pause of two controllers, and the client machines' sizes were inferred. Every node's metrics were also read each second. |
 
-| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 | Run 12 | Run 13 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
-| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s | 5.3 s | 7.2 s |
-| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s | 8.0 s | 9.4 s |
-| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s | 2.2 s | 2.3 s |
-| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms | under 1 ms | under 1 ms |
+| Longest, with the quorums reachable | Limit | Run 3 | Run 4 | Run 5 | Run 6 | Run 7 | Run 8 | Run 11 | Run 12 | Run 13 | Run 14 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Commit call | 10 s | 9.6 s | 9.6 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s | 9.1 s |
+| Resolution | 10 s | 4.4 s | 4.8 s | 3.4 s | **10.2 s** | 5.5 s | 5.7 s | 4.5 s | 5.3 s | 7.2 s | 5.3 s |
+| Delivery | 5 + 15 s | 8.4 s | 15.6 s | 6.8 s | **128.5 s** | 12.8 s | 10.6 s | 5.1 s | 8.0 s | 9.4 s | 7.2 s |
+| Admission after the loss of the quorum | 2.4 s | 2.1 s | 2.2 s | 2.0 s | 2.1 s | 2.2 s | 2.2 s | 1.7 s | 2.2 s | 2.3 s | 2.1 s |
+| Refusal | at once | under 1 ms | 15 ms | 1 ms | 3 ms | 2 ms | 2 ms | 3 ms | under 1 ms | under 1 ms | 24 ms |
 
-The background load's own history was not checked in runs 7, 8, 12 and 13. Its progress shows what a wiped broker costs.
+The background load's own history was not checked in runs 7, 8 and from 12 on. Its progress shows what a wiped broker costs.
 In run 7, at 20,000/s, the slowest load process's commit p99 per second was mostly 60 to 110 ms before the wipe, up to
 516 ms in the 4 s after the kill, and 140 to 200 ms for the next 6 s, while the broker copied its data. In run 8, at
 15,000/s on brokers that were already near saturation, it went from 115 to 540 ms to 2.9 s, and then to 230 to 800 ms.
@@ -196,7 +198,7 @@ In run 7, a rebuilt broker held 4.2 GB of segments while its peers' whole direct
 segments aged from the time of the copy. They now expire when a peer has deleted them (990466e), but only as
 whole segments.
 
-### 8. Partitions had no leader while a wiped broker was rebuilt (likely cause fixed)
+### 8. Partitions had no leader while a wiped broker was rebuilt (reduced)
 
 In run 12, 31 of one replica set's partitions had no serving leader from the wipe of one broker until the
 last power loss, 99 s later, although both other voters were up. They served again about 20 s after the restart. The
@@ -218,6 +220,46 @@ whatever its progress, and a read for an ended term is discarded. Once the queue
 read helps. The brokers had one event loop on 2 saturated cores; the defect may need that.
 
 7aeaf68 [serves such reads first](bugs-found-by-fault-tests.md#partitions-without-a-leader-during-a-rebuild). Runs 12 and 13 precede it.
+
+#### After the fix
+
+Run 14 did not meet the precondition: the voter that had lagged in run 12 caught up about 40 s after its SIGTERM, 20 s before the
+wipe. These are single runs on different virtual machines, whose speeds vary.
+
+| | Run 12 (a6dfc35) | Run 14 (7aeaf68) |
+|---|---|---|
+| Longest time without a serving leader after the wipe | 99 s, until the power loss | under 3 s, the metrics' resolution there |
+| `NO_QUORUM` moves after the wipe | 17, of 31 partitions each | none |
+| Background commit p99 per second, from the wipe to the last power loss | median 9.2 s | median 0.9 s, at most 3.6 s |
+| Most undelivered in that period | 1,216,000 | 352,000 |
+| The broker restored from an old copy was a voter of all its groups after | 285 s, with a power loss | 105 s |
+| The wiped broker was, with a power loss after 99 s in both runs | 263 s | 192 s |
+
+So after the audit, the precondition was forced on the same cluster, under a new background load of 40,000/s and without
+recorders. One rack lost power, its three brokers were restarted at different times, and a second rack's three brokers were then wiped together.
+Each replica set has 708 partitions. Serving and lagging groups were counted from the brokers' metrics.
+
+| Replica set | 1 | 2 | 3 |
+|---|---|---|---|
+| The lagging voter was down for | 25 s | 40 s | 52 s |
+| It had served before the wipe for | 33 s | 17 s | 4 s |
+| Groups in which it lagged at the wipe | about 30 | about 260 | about 650 |
+| Most partitions without a serving leader | 46, in one sample | 143 | 567 |
+| All served again after | 3 s | 12 s | **37 s** |
+| `NO_QUORUM` moves | none | 4, of 132 leaderships | 12, of 2,306 leaderships |
+| The wiped broker was a voter of all its groups after | 20 s | 31 s | 97 s |
+
+The livelock did not recur: the number without a leader fell steadily, and nothing else was restarted. What remains:
+
+- A partition cannot commit until its lagging voter has caught up. While set 3 did, the whole background load committed
+  fewer than 7,000/s for 32 s. That also relieved the brokers, so the experiment is easier than run 12 in that respect, and it was not run on a6dfc35.
+- Four of set 3's moves appointed the wiped broker, for 502 leaderships. Its reads then count as urgent too, and compete with the lagging voter's.
+- **`verdict_offline_partitions` stayed 0 on every controller throughout**, so `VerdictPartitionsOffline` would not have fired. It counts
+  partitions without an appointee or a live majority, not appointees that do not serve. The sum of `verdict_led_groups` shows those, and `verdict health` uses the same count.
+
+A reading of 7aeaf68 found no defect that affects an answer. It has one new cost. Retention now stays pinned while a read waits, and
+reads that are not urgent have no guaranteed share, so only a full disk bounds a pin for a replica that never catches up.
+That was not seen: the brokers that served the rebuilds used at most 3.6 GiB of 8, in samples from shortly before run 14's wipe until its audit.
 
 ## Mistakes in the check itself
 
