@@ -24,10 +24,12 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.Timing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClient implements ClusterView, AutoCloseable {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
-
-  /** Long enough to span an election, so that only the loss of a majority causes refusals. */
-  private static final long QUORUM_EVIDENCE_NANOS = MILLISECONDS.toNanos(2_400);
 
   /** The controllers may have moved if all are silent for this long. */
   private static final long BOOTSTRAP_AGAIN_NANOS = MILLISECONDS.toNanos(3_000);
@@ -76,6 +75,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private final EventLoop.Timer timer;
   private ElectedLeader[] electedLeaders = {};
   private @Nullable ClusterDescription description;
+  private Supplier<Timing> timingSource = metadata::getTiming;
   private @Nullable String lastConnectionError;
   private long lastContactNanos;
   private long lastRefreshNanos;
@@ -109,6 +109,19 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       EventLoop loop, ClusterDescription description, ConnectionHandler handler, Role role) {
     this(loop, List.of(), handler, role);
     setDescription(description);
+  }
+
+  /** Starts a node's view, whose timing must be in force before any metadata exists. */
+  public static ClusterClient startNodeView(
+      EventLoop loop, ClusterDescription description, ConnectionHandler handler, Timing timing) {
+    ClusterClient view = new ClusterClient(loop, description, handler, Role.NODE);
+    view.timingSource = () -> timing;
+    return view;
+  }
+
+  @Override
+  public Timing getTiming() {
+    return timingSource.get();
   }
 
   @Override
@@ -242,9 +255,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     return role == Role.PRODUCER ? loop.getMonotonicNanos() : loop.getActiveNanos();
   }
 
-  private static void extendQuorum(ElectedLeader leader, long confirmationNanos) {
+  private void extendQuorum(ElectedLeader leader, long confirmationNanos) {
     leader.quorumExpiryNanos =
-        Math.max(leader.quorumExpiryNanos, confirmationNanos + QUORUM_EVIDENCE_NANOS);
+        Math.max(
+            leader.quorumExpiryNanos, confirmationNanos + getTiming().getQuorumEvidenceNanos());
   }
 
   /** Returns the oldest {@code commitNanos} of the shards that {@code nodeId} leads, or 0. */

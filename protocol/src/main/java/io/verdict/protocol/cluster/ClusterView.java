@@ -7,6 +7,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.timing.Timing;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public interface ClusterView {
   @Nullable ClusterDescription getDescription();
 
   ClusterMetadata getMetadata();
+
+  /** Returns a node's configured timing. A client's follows the metadata, so it can change. */
+  Timing getTiming();
 
   /** Returns the last known leader of any kind of group, or {@code NodeIdentity.NO_NODE}. */
   int getLeaderId(int groupId);

@@ -1,5 +1,6 @@
 package io.verdict.protocol.metadata;
 
+import io.verdict.protocol.timing.Timing;
 import java.util.Collection;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterMetadata {
   /** Returns the index of the last applied entry, or 0 before any metadata has arrived. */
   long getVersion();
+
+  /** Returns the highest of {@code Versions} that every node is known to support. */
+  int getClusterVersion();
+
+  /** Returns the metadata leader's timing. */
+  Timing getTiming();
 
   @Nullable BrokerMetadata getBroker(int nodeId);
 

@@ -3,9 +3,11 @@ package io.verdict.protocol.metadata;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.ScramUser;
 import io.verdict.protocol.security.ScramVerifier;
+import io.verdict.protocol.timing.Timing;
 import java.util.List;
 import java.util.UUID;
 
@@ -17,8 +19,19 @@ import java.util.UUID;
 public record MetadataDelta(List<Change> changes) {
   public static final Codec<MetadataDelta> CODEC = Codec.of(MetadataDelta.class);
 
+  /** Returns the changes that a client of {@code wireVersion} can decode. */
+  public MetadataDelta limitToVersion(int wireVersion) {
+    return new MetadataDelta(
+        changes.stream().filter(change -> change.getMinVersion() <= wireVersion).toList());
+  }
+
   /** One change. */
-  public sealed interface Change {}
+  public sealed interface Change {
+    /** Returns the first of {@link Versions} that has this change. Older clients do not get it. */
+    default int getMinVersion() {
+      return Versions.V1;
+    }
+  }
 
   /** Registers or updates a broker. */
   @Tag(1)
@@ -54,6 +67,15 @@ public record MetadataDelta(List<Change> changes) {
   /** Starts or ends a rebalance. */
   @Tag(8)
   public record SetRebalancing(boolean rebalancing) implements Change {}
+
+  /** Raises the cluster version, or publishes the timing that clients use. */
+  @Tag(9)
+  public record SetClusterSettings(int clusterVersion, Timing timing) implements Change {
+    @Override
+    public int getMinVersion() {
+      return Versions.V2;
+    }
+  }
 
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}

@@ -6,12 +6,15 @@ import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveBroker;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
+import io.verdict.protocol.metadata.MetadataDelta.SetClusterSettings;
 import io.verdict.protocol.metadata.MetadataDelta.SetLeader;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
 import io.verdict.protocol.metadata.MetadataDelta.SetReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.Timing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,6 +47,8 @@ public final class MetadataImage implements ClusterMetadata {
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
   private boolean rebalancing;
+  private int clusterVersion = Versions.V1;
+  private Timing timing = Timing.DEFAULT;
   private long version;
 
   /** Returns a map whose iterations may be nested, unlike those of Agrona's default. */
@@ -71,6 +76,8 @@ public final class MetadataImage implements ClusterMetadata {
     access.clear();
     topicsByName.clear();
     topicsById.clear();
+    clusterVersion = Versions.V1;
+    timing = Timing.DEFAULT;
     Update update = applyDelta(newVersion, snapshot);
     if (previous.isEmpty()) {
       return update;
@@ -90,6 +97,9 @@ public final class MetadataImage implements ClusterMetadata {
 
   public MetadataDelta createSnapshot() {
     List<Change> changes = new ArrayList<>();
+    if (clusterVersion >= Versions.V2) {
+      changes.add(new SetClusterSettings(clusterVersion, timing));
+    }
     changes.add(new SetNextGroupId(nextGroupId));
     changes.add(new SetRebalancing(rebalancing));
     sortedBrokers.forEach(broker -> changes.add(new SetBroker(broker)));
@@ -130,6 +140,9 @@ public final class MetadataImage implements ClusterMetadata {
       setLeader(set, changed, rerouted);
     } else if (change instanceof MetadataDelta.AccessChange accessChange) {
       access.applyChange(accessChange);
+    } else if (change instanceof SetClusterSettings set) {
+      clusterVersion = set.clusterVersion();
+      timing = set.timing();
     } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
@@ -235,6 +248,16 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public long getVersion() {
     return version;
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  @Override
+  public Timing getTiming() {
+    return timing;
   }
 
   @Override

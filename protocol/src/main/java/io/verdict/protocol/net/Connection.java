@@ -23,6 +23,11 @@ public interface Connection {
   /** Returns the remote end. It is available from {@link ConnectionHandler#onOpen} on. */
   Peer getPeer();
 
+  /** Returns whether the connection is open and may carry the messages of {@code wireVersion}. */
+  default boolean supportsVersion(int wireVersion) {
+    return isOpen() && getPeer().wireVersion() >= wireVersion;
+  }
+
   /** Returns {@link Clock#getActiveNanos} at the time when bytes last arrived. */
   long getLastReceiveNanos();
 

@@ -6,6 +6,7 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +20,19 @@ sealed interface Handshake {
   /** Negative, so it is not the size of a Kafka request; nor does a TLS record start with it. */
   int MAGIC = 0xD656_5244;
 
-  int MIN_WIRE_VERSION = 1;
-  int MAX_WIRE_VERSION = 1;
+  int MIN_WIRE_VERSION = Versions.V1;
+  int MAX_WIRE_VERSION = Versions.LATEST;
   int MAX_FRAME_BYTES = 4096;
 
   Codec<Handshake> CODEC = Codec.of(Handshake.class);
 
   @Tag(0)
   record Hello(int minWireVersion, int maxWireVersion, Endpoint endpoint, int groupId)
-      implements Handshake {}
+      implements Handshake {
+    int getCommonWireVersion() {
+      return Math.min(maxWireVersion, MAX_WIRE_VERSION);
+    }
+  }
 
   @Tag(1)
   record Acceptance(int wireVersion, Endpoint endpoint) implements Handshake {}
@@ -49,8 +54,9 @@ sealed interface Handshake {
       }
     }
 
-    Peer createPeer(@Nullable String principal) {
-      return new Peer(node, principal == null ? Peer.ANONYMOUS : principal, loopIndex, loopCount);
+    Peer createPeer(@Nullable String principal, int wireVersion) {
+      return new Peer(
+          node, principal == null ? Peer.ANONYMOUS : principal, loopIndex, loopCount, wireVersion);
     }
   }
 

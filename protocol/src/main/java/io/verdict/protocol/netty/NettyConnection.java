@@ -322,7 +322,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       abort(CloseReason.REJECTED, defect);
     } else {
       completeHandshake(
-          acceptance.endpoint().createPeer(loop.findCertificatePrincipal(openChannel)));
+          acceptance
+              .endpoint()
+              .createPeer(loop.findCertificatePrincipal(openChannel), acceptance.wireVersion()));
     }
   }
 

@@ -153,7 +153,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private Peer authenticatePeer(Channel channel, Handshake.Hello hello) throws SaslException {
     Authenticator authenticator = loop.getAuthenticator();
     if (authenticator == null) {
-      return hello.endpoint().createPeer(null);
+      return hello.endpoint().createPeer(null, hello.getCommonWireVersion());
     }
     String principal =
         scram != null ? scram.getPrincipal() : loop.findCertificatePrincipal(channel);
@@ -166,7 +166,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       throw new SaslException(
           principal + " claims to be a node, but has no certificate in node.principals");
     }
-    return hello.endpoint().createPeer(principal);
+    return hello.endpoint().createPeer(principal, hello.getCommonWireVersion());
   }
 
   private void acceptHello(ChannelHandlerContext context, Handshake.Hello hello, Peer peer) {
@@ -201,7 +201,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private void answerHello(
       NettyLoop targetLoop, Channel channel, Handshake.Hello hello, Peer peer) {
     Handshake.Endpoint endpoint = targetLoop.network.describeEndpoint(targetLoop);
-    int wireVersion = Math.min(hello.maxWireVersion(), Handshake.MAX_WIRE_VERSION);
+    int wireVersion = peer.wireVersion();
     String conflict =
         wireVersion < Math.max(hello.minWireVersion(), Handshake.MIN_WIRE_VERSION)
             ? "No common wire version: the initiator supports %d to %d, the acceptor %d to %d"

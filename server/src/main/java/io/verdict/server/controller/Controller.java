@@ -181,7 +181,15 @@ public final class Controller {
     @Override
     public void onLeadershipGained() {
       liveness.restartIsolationPeriod();
-      leader = new MetadataLeader(context.loop(), ownReplica, state, liveness, config);
+      leader =
+          new MetadataLeader(
+              context.loop(),
+              ownReplica,
+              state,
+              liveness,
+              new ClusterSettingsPlanner(
+                  context.cluster(), state.getImage(), config.maxClusterVersion()),
+              config);
       leadershipListener.accept(ownReplica);
     }
 

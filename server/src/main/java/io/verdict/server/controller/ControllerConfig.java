@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.net.Versions;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,7 @@ import java.time.Duration;
  * @param diskStallTimeout how long a broker's fsync may take before its leaderships move
  * @param preferredLeaderDelay how long a broker must be healthy before leadership returns to it
  * @param maxConcurrentReassignments how many partitions a drain or rebalance moves at a time
+ * @param maxClusterVersion the highest cluster version that the metadata leader enables
  */
 public record ControllerConfig(
     Duration heartbeatInterval,
@@ -19,7 +21,8 @@ public record ControllerConfig(
     Duration quorumTimeout,
     Duration diskStallTimeout,
     Duration preferredLeaderDelay,
-    int maxConcurrentReassignments) {
+    int maxConcurrentReassignments,
+    int maxClusterVersion) {
   public static final ControllerConfig DEFAULT =
       new ControllerConfig(
           Duration.ofMillis(200),
@@ -27,5 +30,17 @@ public record ControllerConfig(
           Duration.ofSeconds(2),
           Duration.ofSeconds(2),
           Duration.ofSeconds(30),
-          4);
+          4,
+          Versions.LATEST);
+
+  public ControllerConfig withMaxClusterVersion(int version) {
+    return new ControllerConfig(
+        heartbeatInterval,
+        brokerTimeout,
+        quorumTimeout,
+        diskStallTimeout,
+        preferredLeaderDelay,
+        maxConcurrentReassignments,
+        version);
+  }
 }

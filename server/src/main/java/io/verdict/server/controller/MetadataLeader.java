@@ -52,6 +52,7 @@ final class MetadataLeader {
   private final LeaderSelector leaderSelector;
   private final ReassignmentPlanner reassignmentPlanner;
   private final AdminValidator adminValidator;
+  private final ClusterSettingsPlanner settingsPlanner;
   private final Map<UUID, QueuedRequest> queue = new LinkedHashMap<>();
   private final Int2IntCounterMap betterReachabilityCounts = new Int2IntCounterMap(0);
 
@@ -71,7 +72,9 @@ final class MetadataLeader {
       Replica replica,
       MetadataState state,
       BrokerLiveness liveness,
+      ClusterSettingsPlanner settingsPlanner,
       ControllerConfig config) {
+    this.settingsPlanner = settingsPlanner;
     this.loop = loop;
     this.replica = replica;
     this.state = state;
@@ -175,6 +178,9 @@ final class MetadataLeader {
 
   private void proposeNextEntry() {
     proposalScheduled = false;
+    if (leaderScanDue && canAppend()) {
+      appendChanges(settingsPlanner.planChanges(), null);
+    }
     if (leaderScanDue && canAppend()) {
       List<Change> changes = listBrokerChanges();
       changes.addAll(leaderSelector.selectLeaders(balanceScanDue));

@@ -44,7 +44,7 @@ final class MetadataPublisher {
   }
 
   /** Clients with equal views get equal updates. {@code principal} is empty if unrestricted. */
-  private record ClientView(String principal, long baseVersion) {}
+  private record ClientView(String principal, int wireVersion, long baseVersion) {}
 
   private final EventLoop loop;
   private final MetadataImage image;
@@ -163,8 +163,7 @@ final class MetadataPublisher {
       MetadataUpdate delta =
           needsSnapshot ? null : deltasByBaseVersion.get(subscriber.metadataVersion);
       MetadataUpdate update = delta != null ? delta : getSnapshot();
-      connection.send(
-          peer.node() == null ? filterUpdate(update, peer.principal(), restricted) : update);
+      connection.send(peer.node() == null ? filterUpdate(update, peer, restricted) : update);
       subscriber.needsSnapshot = false;
       subscriber.metadataVersion = update.version();
     }
@@ -175,17 +174,21 @@ final class MetadataPublisher {
     return new Announcement(image.getVersion(), registry.getLeaderships(nowNanos));
   }
 
-  private MetadataUpdate filterUpdate(MetadataUpdate update, String principal, boolean restricted) {
+  private MetadataUpdate filterUpdate(MetadataUpdate update, Peer peer, boolean restricted) {
     if (clientUpdatesVersion != image.getVersion()) {
       clientUpdatesVersion = image.getVersion();
       clientUpdates.clear();
     }
     return clientUpdates.computeIfAbsent(
-        new ClientView(restricted ? principal : "", update.baseVersion()),
+        new ClientView(
+            restricted ? peer.principal() : "", peer.wireVersion(), update.baseVersion()),
         unused -> {
           MetadataDelta visible =
-              new MetadataFilter(authorizer, image, principal)
-                  .filterDelta(MetadataDelta.CODEC.decode(update.delta()));
+              new MetadataFilter(authorizer, image, peer.principal())
+                  .filterDelta(
+                      MetadataDelta.CODEC
+                          .decode(update.delta())
+                          .limitToVersion(peer.wireVersion()));
           return new MetadataUpdate(
               update.baseVersion(), update.version(), MetadataDelta.CODEC.encode(visible));
         });

@@ -3,6 +3,7 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ record RelayedConnection(
     Peer peer = relay.getPeer();
     return clientPrincipal == null
         ? peer
-        : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount());
+        : new Peer(null, clientPrincipal, peer.loopIndex(), peer.loopCount(), Versions.V1);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.verdict.server.node;
 
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.broker.BrokerConfig;
 import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.coordinator.CoordinatorConfig;
@@ -32,7 +33,10 @@ public record ComponentConfigs(
     return new ComponentConfigs(
         DEFAULT.storage(),
         DEFAULT.raft(),
-        DEFAULT.controller(),
+        DEFAULT
+            .controller()
+            .withMaxClusterVersion(
+                settings.getInteger(Setting.CLUSTER_VERSION_MAX, Versions.V1, Versions.LATEST)),
         new CoordinatorConfig(
             getKeyDuration(settings, Setting.KEY_RETENTION_MS),
             getKeyDuration(settings, Setting.KEY_RESOLVE_WINDOW_MS),

@@ -189,7 +189,7 @@ public final class Node {
         new ClusterDescription(founding.clusterId(), founding.shardCount(), config.controllers());
     MessageDispatcher dispatcher = new MessageDispatcher();
     ClusterClient cluster =
-        new ClusterClient(loop, description, dispatcher, ClusterClient.Role.NODE);
+        ClusterClient.startNodeView(loop, description, dispatcher, config.timing());
     Authorizer authorizer = new Authorizer(accessPolicy, cluster.getMetadata());
     if (accessPolicy.enforced()) {
       dispatcher.setClientGuard(new MessageGuard(authorizer, cluster.getMetadata())::admitMessage);

@@ -5,6 +5,7 @@ import com.google.common.base.Strings;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.timing.Timing;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +20,8 @@ public record NodeConfig(
     Address listener,
     Address advertisedListener,
     @Nullable String rack,
-    int shardCount) {
+    int shardCount,
+    Timing timing) {
   private static final int MAX_NODE_ID = 65_535;
   private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
@@ -53,7 +55,15 @@ public record NodeConfig(
         settings.parseValue(
             Setting.ADVERTISED_LISTENER, text -> text.isEmpty() ? listener : Address.parse(text)),
         Strings.emptyToNull(settings.getText(Setting.BROKER_RACK)),
-        settings.getInteger(Setting.STATE_SHARD_COUNT, 1, GroupIds.MAX_SHARD_COUNT));
+        settings.getInteger(Setting.STATE_SHARD_COUNT, 1, GroupIds.MAX_SHARD_COUNT),
+        new Timing(
+            getBaseMillis(settings, Setting.TIMING_ROUND_TRIP_MS),
+            getBaseMillis(settings, Setting.TIMING_DISK_STALL_MS),
+            getBaseMillis(settings, Setting.TIMING_PROCESS_PAUSE_MS)));
+  }
+
+  private static int getBaseMillis(Settings settings, Setting setting) {
+    return settings.getInteger(setting, Timing.MIN_BASE_MILLIS, Timing.MAX_TOTAL_MILLIS);
   }
 
   private static Set<Role> parseRoles(String text) {

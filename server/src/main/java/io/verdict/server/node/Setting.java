@@ -1,5 +1,7 @@
 package io.verdict.server.node;
 
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.Timing;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,18 @@ public enum Setting {
   BROKER_RACK("", "This broker's rack. A partition's replicas are placed on different racks."),
   EVENT_LOOP_COUNT(
       "0", "The number of event loops. 0 means half the processors, rounded up, at most 8."),
+  TIMING_ROUND_TRIP_MS(
+      Integer.toString(Timing.DEFAULT.roundTripMillis()),
+      "The longest round trip of a healthy network. The protocol's timeouts derive from the three `timing` values, which must total at most 1000. Give every node the same ones."),
+  TIMING_DISK_STALL_MS(
+      Integer.toString(Timing.DEFAULT.diskStallMillis()),
+      "The longest fsync or read of a healthy disk."),
+  TIMING_PROCESS_PAUSE_MS(
+      Integer.toString(Timing.DEFAULT.processPauseMillis()),
+      "The longest pause of a healthy process, such as a garbage collection."),
+  CLUSTER_VERSION_MAX(
+      Integer.toString(Versions.LATEST),
+      "The highest cluster version that a controller enables once every node supports it. A node of an older release cannot rejoin afterwards."),
   KEY_RETENTION_MS(
       "86400000",
       "How long a committed idempotency key rejects duplicates. Give every controller the same value."),

@@ -96,7 +96,8 @@ record ClusterPlan(
         defaults.quorumTimeout(),
         defaults.diskStallTimeout(),
         context.drawDuration(2_000, 30_000),
-        context.random.nextInt(1, 5));
+        context.random.nextInt(1, 5),
+        defaults.maxClusterVersion());
   }
 
   private static CoordinatorConfig drawCoordinatorConfig(RunContext context) {

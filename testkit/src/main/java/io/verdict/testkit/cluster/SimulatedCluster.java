@@ -9,6 +9,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
@@ -57,7 +58,14 @@ final class SimulatedCluster {
       Address address = createAddress(nodeId);
       NodeConfig config =
           new NodeConfig(
-              nodeId, roles, controllerAddresses, address, address, null, plan.shardCount());
+              nodeId,
+              roles,
+              controllerAddresses,
+              address,
+              address,
+              null,
+              plan.shardCount(),
+              Timing.DEFAULT);
       nodes.add(new SimulatedNode(context, config, plan.components()));
     }
     controllers = nodes.stream().filter(SimulatedNode::isController).toList();

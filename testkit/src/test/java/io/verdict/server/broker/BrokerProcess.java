@@ -13,6 +13,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.LoopContext;
@@ -155,6 +156,11 @@ final class BrokerProcess {
     @Override
     public ClusterDescription getDescription() {
       return new ClusterDescription(BrokerFixture.CLUSTER_ID, 1, List.of());
+    }
+
+    @Override
+    public Timing getTiming() {
+      return Timing.DEFAULT;
     }
 
     @Override

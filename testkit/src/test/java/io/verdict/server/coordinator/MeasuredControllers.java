@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -98,7 +99,8 @@ final class MeasuredControllers implements AutoCloseable {
             address,
             address,
             null,
-            SHARD_COUNT);
+            SHARD_COUNT,
+            Timing.DEFAULT);
     // Small segments and retention make a rebuilt replica copy the store instead of the whole log.
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     StorageConfig storage = defaults.storage();

@@ -8,6 +8,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -68,7 +69,8 @@ final class SimulatedControllers {
               controller.address(),
               controller.address(),
               null,
-              SHARD_COUNT);
+              SHARD_COUNT,
+              Timing.DEFAULT);
       try {
         node =
             Node.startNode(

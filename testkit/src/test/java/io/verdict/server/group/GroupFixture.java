@@ -9,6 +9,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.kafka.KafkaTransport;
 import io.verdict.server.node.ComponentConfigs;
@@ -128,7 +129,8 @@ final class GroupFixture {
             address,
             address,
             null,
-            2);
+            2,
+            Timing.DEFAULT);
     NodeEnvironment environment =
         new NodeEnvironment(
             process, disks[nodeId], process, stores, simulator.getRandom(), () -> 0);

@@ -9,6 +9,7 @@ import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -73,7 +74,8 @@ final class FetchFixture {
             address,
             address,
             null,
-            1);
+            1,
+            Timing.DEFAULT);
     NodeEnvironment environment =
         new NodeEnvironment(
             process,

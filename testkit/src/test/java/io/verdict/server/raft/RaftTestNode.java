@@ -14,6 +14,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.testkit.simulator.SimulatedProcess;
@@ -166,6 +167,11 @@ final class RaftTestNode {
     @Override
     public ClusterDescription getDescription() {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Timing getTiming() {
+      return Timing.DEFAULT;
     }
 
     @Override

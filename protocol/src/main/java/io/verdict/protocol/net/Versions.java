@@ -1,0 +1,14 @@
+package io.verdict.protocol.net;
+
+/**
+ * The versions of the native protocol. A connection negotiates a wire version, which limits its
+ * messages. The metadata log holds the cluster version, which limits log entries and snapshots: it
+ * rises once every node supports the new one, and never falls.
+ */
+public final class Versions {
+  public static final int V1 = 1;
+  public static final int V2 = 2;
+  public static final int LATEST = V2;
+
+  private Versions() {}
+}

@@ -1,0 +1,58 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.SetClusterSettings;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the cluster version once every node supports it, and publishes the timing for clients.
+ *
+ * @param maxClusterVersion the operator's limit, which keeps a downgrade possible
+ */
+record ClusterSettingsPlanner(
+    ClusterView cluster, ClusterMetadata metadata, int maxClusterVersion) {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterSettingsPlanner.class);
+
+  List<Change> planChanges() {
+    int currentVersion = metadata.getClusterVersion();
+    int version =
+        currentVersion >= maxClusterVersion
+            ? currentVersion
+            : Math.max(currentVersion, findCommonVersion());
+    if (version > currentVersion) {
+      LOG.info("Raising the cluster version from {} to {}", currentVersion, version);
+    } else if (version < Versions.V2 || cluster.getTiming().equals(metadata.getTiming())) {
+      return List.of();
+    }
+    return List.of(new SetClusterSettings(version, cluster.getTiming()));
+  }
+
+  private int findCommonVersion() {
+    return IntStream.concat(
+            Objects.requireNonNull(cluster.getDescription()).controllers().stream()
+                .mapToInt(ClusterDescription.Controller::nodeId),
+            metadata.getBrokers().stream().mapToInt(BrokerMetadata::nodeId))
+        .map(this::getSupportedVersion)
+        .reduce(maxClusterVersion, Math::min);
+  }
+
+  /** An unreachable node may run an older release, unless the cluster has just been founded. */
+  private int getSupportedVersion(int nodeId) {
+    Connection connection = cluster.getConnection(nodeId, GroupIds.METADATA);
+    if (connection != null && connection.isOpen()) {
+      return connection.getPeer().wireVersion();
+    }
+    return metadata.getVersion() == 0 ? Versions.LATEST : Versions.V1;
+  }
+}
