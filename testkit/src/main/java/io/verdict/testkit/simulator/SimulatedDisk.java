@@ -12,7 +12,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ public final class SimulatedDisk implements Disk {
   private @Nullable SimulatedProcess owner;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long stallEndNanos;
+  private final Map<DiskOperation, Long> stallEndNanosByOperation =
+      new EnumMap<>(DiskOperation.class);
   private boolean nextSyncFails;
   private long operationCount;
   private long syncCount;
@@ -69,6 +73,11 @@ public final class SimulatedDisk implements Disk {
     stallEndNanos = Math.max(stallEndNanos, simulator.getNowNanos() + duration.toNanos());
   }
 
+  /** Blocks each worker task that performs {@code operation} until {@code duration} from now. */
+  public void stallOperation(DiskOperation operation, Duration duration) {
+    stallEndNanosByOperation.put(operation, simulator.getNowNanos() + duration.toNanos());
+  }
+
   /** Makes the next file sync throw. As on Linux, repeating it does not persist the lost writes. */
   public void failNextSync() {
     nextSyncFails = true;
@@ -86,6 +95,7 @@ public final class SimulatedDisk implements Disk {
   /** Ends a stall, cancels pending faults and restores the default capacity. */
   public void clearFaults() {
     stallEndNanos = 0;
+    stallEndNanosByOperation.clear();
     nextSyncFails = false;
     faultOperationIndex = -1;
     capacityBytes = DEFAULT_CAPACITY_BYTES;
@@ -136,7 +146,7 @@ public final class SimulatedDisk implements Disk {
   public File openFile(String path) throws IOException {
     Inode inode = findInode(path);
     if (inode == null) {
-      beginOperation();
+      beginOperation(DiskOperation.DIRECTORY_CHANGE);
       inode = new RegularFile();
       journal.applyChange(new Update(resolveEntry(path, true), inode));
     }
@@ -160,7 +170,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
-    beginOperation();
+    beginOperation(DiskOperation.DIRECTORY_CHANGE);
     Entry source = resolveEntry(sourcePath, false);
     Inode inode = source.findInode();
     if (inode == null) {
@@ -179,14 +189,14 @@ public final class SimulatedDisk implements Disk {
       delete(path + "/" + name);
     }
     if (exists(path)) {
-      beginOperation();
+      beginOperation(DiskOperation.DIRECTORY_CHANGE);
       journal.applyChange(new Update(resolveEntry(path, false), null));
     }
   }
 
   @Override
   public void syncDirectory(String directory) throws IOException {
-    beginOperation();
+    beginOperation(DiskOperation.SYNC);
     if (!(findInode(directory) instanceof Directory inode)) {
       throw new NoSuchFileException(directory);
     }
@@ -206,13 +216,23 @@ public final class SimulatedDisk implements Disk {
     return Math.max(0, stallEndNanos - simulator.getNowNanos());
   }
 
+  boolean isStalled(DiskOperation operation) {
+    return stallEndNanosByOperation.getOrDefault(operation, 0L) > simulator.getNowNanos();
+  }
+
+  boolean hasStalledOperation() {
+    return !stallEndNanosByOperation.isEmpty()
+        && stallEndNanosByOperation.keySet().stream().anyMatch(this::isStalled);
+  }
+
   void discardUnsyncedChanges() {
     journal.persistRandomChanges(simulator.getRandom());
     root.recoverFromCrash(simulator.getRandom());
     generation++;
   }
 
-  private void beginOperation() {
+  private void beginOperation(DiskOperation operation) {
+    SuspendableTask.awaitOperation(operation);
     // The finally blocks of a crashed task still run, and must have no effect.
     if (simulator.currentProcess != null && !simulator.currentProcess.isAlive()) {
       throw new SimulatedCrash();
@@ -267,7 +287,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
-      beginOperation();
+      beginOperation(DiskOperation.FILE_WRITE);
       long size = getSize();
       long length = source.remaining();
       if (capacityBytes != DEFAULT_CAPACITY_BYTES && position + length > size) {
@@ -285,6 +305,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
+      SuspendableTask.awaitOperation(DiskOperation.FILE_READ);
       checkOpen();
       return file.getContents().read(position, target);
     }
@@ -297,14 +318,14 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void truncate(long size) throws IOException {
-      beginOperation();
+      beginOperation(DiskOperation.FILE_WRITE);
       checkOpen();
       file.truncate(size);
     }
 
     @Override
     public void sync() throws IOException {
-      beginOperation();
+      beginOperation(DiskOperation.SYNC);
       checkOpen();
       syncCount++;
       if (nextSyncFails) {

@@ -95,12 +95,14 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
 
     @Override
     public void putEntries(long tableId, List<Entry> entries) {
+      SuspendableTask.awaitOperation(DiskOperation.STORE_WRITE);
       Table table = openTable(tableId);
       entries.forEach(entry -> table.unflushed.put(entry.key(), entry.value()));
     }
 
     @Override
     public List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) {
+      SuspendableTask.awaitOperation(DiskOperation.STORE_READ);
       Table table = tables.get(tableId);
       List<byte @Nullable []> values = new ArrayList<>();
       for (byte[] key : keys) {
@@ -111,6 +113,7 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
 
     @Override
     public List<Entry> scanEntries(long tableId, byte[] firstKey, int maxBytes) {
+      SuspendableTask.awaitOperation(DiskOperation.STORE_READ);
       List<Entry> entries = new ArrayList<>();
       Table table = tables.getOrDefault(tableId, new Table());
       byte[] key = table.getCeilingKey(firstKey);
@@ -128,11 +131,13 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
 
     @Override
     public void dropTable(long tableId) {
+      SuspendableTask.awaitOperation(DiskOperation.STORE_WRITE);
       tables.remove(tableId);
     }
 
     @Override
     public void flushWrites() {
+      SuspendableTask.awaitOperation(DiskOperation.STORE_FLUSH);
       tables.values().forEach(Table::flushWrites);
     }
   }

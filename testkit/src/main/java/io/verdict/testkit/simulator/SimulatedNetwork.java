@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Map<Address, String> hostsByAddress = new HashMap<>();
   private final Map<Link, DelayRange> linkDelays = new HashMap<>();
+  private final Map<String, Long> sendDelayNanosByHost = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<String> isolatedHosts = new HashSet<>();
   private final Set<String> unpoweredHosts = new HashSet<>();
@@ -62,6 +63,11 @@ public final class SimulatedNetwork {
       String sourceHost, String targetHost, Duration minimum, Duration maximum) {
     linkDelays.put(
         new Link(sourceHost, targetHost), new DelayRange(minimum.toNanos(), maximum.toNanos()));
+  }
+
+  /** Adds {@code delay} to every packet that {@code host} sends. */
+  public void setSendDelay(String host, Duration delay) {
+    sendDelayNanosByHost.put(host, delay.toNanos());
   }
 
   public void setInterceptor(Interceptor interceptor) {
@@ -88,11 +94,12 @@ public final class SimulatedNetwork {
     isolatedHosts.add(host);
   }
 
-  /** Ends every block, partition and isolation, and removes the per-link delays. */
+  /** Ends every block, partition and isolation, and removes the link and send delays. */
   public void healLinks() {
     blockedLinks.clear();
     isolatedHosts.clear();
     linkDelays.clear();
+    sendDelayNanosByHost.clear();
   }
 
   /** Resets the connections of {@code host}; a suffix of the messages in flight is lost. */
@@ -152,7 +159,8 @@ public final class SimulatedNetwork {
 
   long drawDelayNanos(String sourceHost, String targetHost) {
     DelayRange range = linkDelays.getOrDefault(new Link(sourceHost, targetHost), defaultDelay);
-    return simulator.drawNanos(range.minimumNanos, range.maximumNanos);
+    return simulator.drawNanos(range.minimumNanos, range.maximumNanos)
+        + sendDelayNanosByHost.getOrDefault(sourceHost, 0L);
   }
 
   Interceptor getInterceptor() {

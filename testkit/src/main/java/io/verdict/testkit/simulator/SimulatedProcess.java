@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private final Simulator simulator;
   private final String host;
   private final List<SimulatedLoop> loops = new ArrayList<>();
+  private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final Map<String, Long> stallEndNanosByWorkerPrefix = new TreeMap<>();
   private final List<Runnable> actionsAfterResume = new ArrayList<>();
   private @Nullable NodeIdentity identity;
   private @Nullable SimulatedDisk disk;
@@ -33,6 +37,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private boolean alive = true;
   private boolean paused;
   private long maxJitterNanos;
+  private long schedulingDelayNanos;
 
   // The monotonic clock read anchorMonotonicNanos at the true time anchorTrueNanos.
   private long anchorTrueNanos;
@@ -71,7 +76,9 @@ public final class SimulatedProcess implements Network, Worker.Factory {
 
   @Override
   public Worker createWorker(String name) {
-    return new SimulatedWorker(simulator, this);
+    SimulatedWorker worker = new SimulatedWorker(simulator, this, name);
+    workers.add(worker);
+    return worker;
   }
 
   @Override
@@ -110,7 +117,15 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     if (alive) {
       alive = false;
       simulator.getNetwork().disconnectProcess(this);
+      // The caller may be one of those tasks.
+      simulator.schedule(0, this::discardSuspendedTasks);
     }
+  }
+
+  private void discardSuspendedTasks() {
+    simulator.currentProcess = this;
+    workers.forEach(SimulatedWorker::discardSuspendedTask);
+    simulator.currentProcess = null;
   }
 
   /** Crashes the attached disk, and silences the host until it starts another process. */
@@ -150,6 +165,22 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     maxJitterNanos = maximum.toNanos();
   }
 
+  /** Delays every loop iteration and worker task by {@code delay}, like an overloaded CPU. */
+  public void setSchedulingDelay(Duration delay) {
+    schedulingDelayNanos = delay.toNanos();
+  }
+
+  public List<String> getWorkerNames() {
+    return workers.stream().map(worker -> worker.name).toList();
+  }
+
+  /**
+   * Stops the workers whose names start with {@code namePrefix} until {@code duration} from now.
+   */
+  public void stallWorkers(String namePrefix, Duration duration) {
+    stallEndNanosByWorkerPrefix.put(namePrefix, simulator.getNowNanos() + duration.toNanos());
+  }
+
   /** Moves the wall clock by {@code step}, which may be negative. */
   public void stepWallClock(Duration step) {
     wallClockOffsetNanos += step.toNanos();
@@ -178,8 +209,22 @@ public final class SimulatedProcess implements Network, Worker.Factory {
     return (long) Math.ceil(durationNanos / clockRate);
   }
 
-  long getRemainingStallNanos() {
-    return disk == null ? 0 : disk.getRemainingStallNanos();
+  long getRemainingStallNanos(String workerName) {
+    long remainingNanos = disk == null ? 0 : disk.getRemainingStallNanos();
+    for (Map.Entry<String, Long> stall : stallEndNanosByWorkerPrefix.entrySet()) {
+      if (workerName.startsWith(stall.getKey())) {
+        remainingNanos = Math.max(remainingNanos, stall.getValue() - simulator.getNowNanos());
+      }
+    }
+    return remainingNanos;
+  }
+
+  boolean isStalled(DiskOperation operation) {
+    return disk != null && disk.isStalled(operation);
+  }
+
+  boolean hasStalledOperation() {
+    return disk != null && disk.hasStalledOperation();
   }
 
   public @Nullable NodeIdentity getIdentity() {
@@ -194,7 +239,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   void scheduleTask(long delayNanos, Worker.Task task) {
     boolean isDelayed = maxJitterNanos > 0 && simulator.getRandom().nextInt(JITTER_ODDS) == 0;
     long jitterNanos = isDelayed ? simulator.drawNanos(0, maxJitterNanos) : 0;
-    simulator.schedule(delayNanos + jitterNanos, () -> runTask(task));
+    simulator.schedule(delayNanos + jitterNanos + schedulingDelayNanos, () -> runTask(task));
   }
 
   private void runTask(Worker.Task task) {

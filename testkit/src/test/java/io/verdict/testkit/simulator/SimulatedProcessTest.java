@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.runtime.Disk;
 import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,6 +33,57 @@ class SimulatedProcessTest {
     simulator.runFor(ofSeconds(2));
     assertThat(events).containsExactlyInAnyOrder("timer", "worker");
     assertThat(loop.getActiveNanos() - startActiveNanos).isEqualTo(ofSeconds(1).toNanos());
+  }
+
+  @Test
+  void blocksTaskInsideStalledOperation() {
+    process.attachDisk(disk);
+    disk.stallOperation(DiskOperation.SYNC, ofSeconds(5));
+    worker.submit(
+        () -> {
+          Disk.File file = disk.openFile("file");
+          events.add("opened");
+          file.sync();
+          events.add("synced");
+        });
+    worker.submit(() -> events.add("next task"));
+    process.createWorker("other").submit(() -> events.add("other worker"));
+    simulator.runFor(ofSeconds(4));
+    assertThat(events).containsExactlyInAnyOrder("opened", "other worker");
+
+    simulator.runFor(ofSeconds(2));
+    assertThat(events).endsWith("synced", "next task");
+  }
+
+  @Test
+  void unwindsBlockedTaskOfKilledProcess() {
+    process.attachDisk(disk);
+    disk.stallOperation(DiskOperation.DIRECTORY_CHANGE, ofSeconds(5));
+    worker.submit(
+        () -> {
+          try {
+            disk.openFile("file");
+          } finally {
+            events.add("unwound");
+          }
+        });
+    simulator.runFor(ofSeconds(1));
+    process.kill();
+    simulator.runFor(ofSeconds(10));
+    assertThat(events).containsExactly("unwound");
+    assertThat(disk.exists("file")).isFalse();
+  }
+
+  @Test
+  void stallsWorkersByNamePrefix() {
+    process.stallWorkers("di", ofSeconds(5));
+    worker.submit(() -> events.add("disk"));
+    process.createWorker("other").submit(() -> events.add("other"));
+    simulator.runFor(ofSeconds(4));
+    assertThat(events).containsExactly("other");
+
+    simulator.runFor(ofSeconds(2));
+    assertThat(events).containsExactly("other", "disk");
   }
 
   @Test
