@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol of each admin call. Confined to the event loop. */
@@ -264,11 +265,17 @@ final class AdminCalls {
   }
 
   private static TransactionId selectLatest(TransactionId known, List<OpenTransaction> open) {
-    TransactionId next =
-        new TransactionId(known.producerId(), known.epoch(), known.shard(), known.sequence() + 1);
-    return open.stream().anyMatch(transaction -> transaction.handle().transactionId().equals(next))
-        ? next
-        : known;
+    // A Kafka producer that reuses a transactional id starts at sequence 1.
+    return LongStream.of(known.sequence() + 1, Math.max(1, known.sequence() + 1))
+        .mapToObj(
+            sequence ->
+                new TransactionId(known.producerId(), known.epoch(), known.shard(), sequence))
+        .filter(
+            next ->
+                open.stream()
+                    .anyMatch(candidate -> candidate.handle().transactionId().equals(next)))
+        .findFirst()
+        .orElse(known);
   }
 
   private void requestOpenTransactions(Call<?> call, Consumer<List<OpenTransaction>> callback) {

@@ -2,7 +2,6 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.TopicConfig;
-import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedRecords.KeyedRecord;
 import io.verdict.server.broker.KeyedRecords.UnstableBatch;
@@ -87,8 +86,7 @@ public final class KeyedLog {
                 WriteKind.KEYED_TRANSACTIONAL, transactionId, 0, 0, timeoutMillis, batch, callback);
     if (!leader.isActive()) {
       request.refuse(ErrorCode.NOT_LEADER);
-    } else if (batch.length > TopicConfig.MAX_MESSAGE_BYTES_LIMIT
-        || timeoutMillis > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
+    } else if (batch.length > TopicConfig.MAX_MESSAGE_BYTES_LIMIT) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else if (RecordBatches.validateBatch(batch) != null) {
       request.refuse(ErrorCode.INVALID_REQUEST);

@@ -163,7 +163,7 @@ public final class Partition {
   }
 
   /** A leader was appointed by current metadata, so it has its topic's settings. */
-  int getMaxBatchBytes(boolean isNative) {
+  public int getMaxBatchBytes(boolean isNative) {
     return isNative ? maxNativeBatchBytes : Objects.requireNonNull(topicConfig).maxMessageBytes();
   }
 

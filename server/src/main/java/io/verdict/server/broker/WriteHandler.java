@@ -225,7 +225,8 @@ public final class WriteHandler {
         || request.sequence() > MAX_SEQUENCE
         || request.timeoutMillis() < 0) {
       request.refuse(ErrorCode.INVALID_REQUEST);
-    } else if (request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
+    } else if (request.kind() == WriteKind.NATIVE
+        && request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else {
       routeTransactionalWrite(groupId, request, principal, connection);

@@ -32,6 +32,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.runtime.LoopContext;
@@ -144,10 +145,15 @@ public final class Coordinator {
     dispatcher.register(
         VerifyTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
-    dispatcher.register(
-        InquireOutcome.class,
-        (connection, message) ->
-            routeForwardable(message, TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(InquireOutcome.class, this::handleInquiry);
+  }
+
+  /** An open transaction keeps its epoch open, since its timeout may exceed the idle timeout. */
+  private void handleInquiry(Connection connection, InquireOutcome message) {
+    TransactionId id = message.transactionId();
+    routeForwardable(message, TransactionRequest.fromMessage(connection, message));
+    RefreshProducer refresh = new RefreshProducer(id.shard(), id.producerId(), id.epoch());
+    runIfLeader(id.shard(), leader -> leader.evictor().refreshProducer(refresh));
   }
 
   private void routeForwardable(Forwardable message, TransactionRequest request) {

@@ -34,7 +34,7 @@ final class ProducerDirectory {
    * @param lastDecision null if there is none, or if it is in the store
    */
   private record EpochSummary(
-      EpochId id, long lastSequence, @Nullable Decision lastDecision, boolean isNextOpen) {}
+      EpochId id, long lastSequence, @Nullable Decision lastDecision, boolean isLastOpen) {}
 
   ProducerDirectory(
       ShardState state, ShardStore store, LeaderLog log, TransactionManager transactions) {
@@ -88,7 +88,7 @@ final class ProducerDirectory {
           ProducerEpoch closed = schema.getClosedEpoch(id.producerId(), id.epoch());
           return closed == null
               ? List.of()
-              : List.of(readDescription(schema, transactionalId, summarizeEpoch(closed, false)));
+              : List.of(readDescription(schema, transactionalId, summarizeEpoch(closed)));
         },
         callback);
   }
@@ -118,19 +118,25 @@ final class ProducerDirectory {
   }
 
   private EpochSummary captureEpoch(ProducerEpoch epoch) {
-    TransactionId next =
-        new TransactionId(
-            epoch.getProducerId(), epoch.getEpoch(), state.getShard(), epoch.getLastSequence() + 1);
-    return summarizeEpoch(epoch, transactions.isKnownOpen(next));
+    long nextSequence = epoch.getLastSequence() + 1;
+    // A Kafka producer that reuses a transactional id starts at sequence 1.
+    for (long sequence : new long[] {nextSequence, Math.max(1, nextSequence)}) {
+      if (transactions.isKnownOpen(
+          new TransactionId(epoch.getProducerId(), epoch.getEpoch(), state.getShard(), sequence))) {
+        return new EpochSummary(
+            new EpochId(epoch.getProducerId(), epoch.getEpoch()), sequence, null, true);
+      }
+    }
+    return summarizeEpoch(epoch);
   }
 
-  private static EpochSummary summarizeEpoch(ProducerEpoch epoch, boolean isNextOpen) {
+  private static EpochSummary summarizeEpoch(ProducerEpoch epoch) {
     long lastSequence = epoch.getLastSequence();
     return new EpochSummary(
         new EpochId(epoch.getProducerId(), epoch.getEpoch()),
         lastSequence,
         lastSequence < 0 ? null : epoch.getHeapDecision(lastSequence),
-        isNextOpen);
+        false);
   }
 
   /** Runs on the store's worker. */
@@ -138,12 +144,9 @@ final class ProducerDirectory {
       StoreSchema schema, String transactionalId, EpochSummary epoch) throws IOException {
     TransactionId latest =
         new TransactionId(
-            epoch.id().producerId(),
-            epoch.id().epoch(),
-            state.getShard(),
-            epoch.lastSequence() + (epoch.isNextOpen() ? 1 : 0));
+            epoch.id().producerId(), epoch.id().epoch(), state.getShard(), epoch.lastSequence());
     Decision decision = null;
-    if (!epoch.isNextOpen() && latest.sequence() >= 0) {
+    if (!epoch.isLastOpen() && latest.sequence() >= 0) {
       decision =
           epoch.lastDecision() != null ? epoch.lastDecision() : schema.getStoredDecision(latest);
     }

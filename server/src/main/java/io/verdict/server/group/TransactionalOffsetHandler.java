@@ -61,7 +61,18 @@ final class TransactionalOffsetHandler {
         data,
         producer.toTransactionId(data.producerEpoch(), shardCount),
         producer.getTimeoutMillis(),
-        request::sendResponse);
+        request.isValidTransactionTimeout(producer.timeoutSeconds()),
+        response -> sendResponse(request, response));
+  }
+
+  private static void sendResponse(KafkaRequest request, TxnOffsetCommitResponseData response) {
+    for (TxnOffsetCommitResponseTopic topic : response.topics()) {
+      for (TxnOffsetCommitResponsePartition partition : topic.partitions()) {
+        partition.setErrorCode(
+            request.encodeTransactionError(Errors.forCode(partition.errorCode())));
+      }
+    }
+    request.sendResponse(response);
   }
 
   void writeOffsets(Connection connection, WriteOffsets request) {
@@ -84,7 +95,13 @@ final class TransactionalOffsetHandler {
             ApiKeys.TXN_OFFSET_COMMIT.id,
             NATIVE_API_VERSION);
     commitOffsets(
-        client, convertRequest(request), request.transactionId(), request.timeoutMillis(), sink);
+        client,
+        convertRequest(request),
+        request.transactionId(),
+        request.timeoutMillis(),
+        request.timeoutMillis() >= 0
+            && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
+        sink);
   }
 
   private void commitOffsets(
@@ -92,12 +109,13 @@ final class TransactionalOffsetHandler {
       TxnOffsetCommitRequestData data,
       TransactionId transactionId,
       int timeoutMillis,
+      boolean isValidTimeout,
       Consumer<TxnOffsetCommitResponseData> sink) {
     RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
     Errors refusal =
-        timeoutMillis < 0 || timeoutMillis > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS
-            ? Errors.INVALID_TRANSACTION_TIMEOUT
-            : validator.checkGroup(Operation.READ, data.groupId());
+        isValidTimeout
+            ? validator.checkGroup(Operation.READ, data.groupId())
+            : Errors.INVALID_TRANSACTION_TIMEOUT;
     List<TxnOffsetCommitResponseTopic> refusedTopics = new ArrayList<>();
     if (refusal == Errors.NONE) {
       data.topics().forEach(topic -> refusedTopics.add(removeInvalidPartitions(validator, topic)));

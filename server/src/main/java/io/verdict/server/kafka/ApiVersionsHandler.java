@@ -43,10 +43,15 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
     request.sendResponse(response);
   }
 
-  /** Answers a later version in the format of version 0, so that the client can downgrade. */
+  /**
+   * Answers a later version in the format of version 0, so that the client can downgrade. If other
+   * APIs were listed, franz-go would not ask again, and so would miss the features.
+   */
   void refuseVersion(KafkaRequest request) {
-    request.sendResponse(
-        createResponse().setErrorCode(Errors.UNSUPPORTED_VERSION.code()), (short) 0);
+    ApiVersionsResponseData response =
+        createResponse().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+    response.apiKeys().removeIf(api -> api.apiKey() != ApiKeys.API_VERSIONS.id);
+    request.sendResponse(response, (short) 0);
   }
 
   private ApiVersionsResponseData createResponse() {

@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The Java client's first EndTxn can overtake records that it has not sent yet, which would then
  * become part of its next transaction. It sends them before any retry, so the first EndTxn gets a
  * retriable error. See journal/kafka-protocol.md.
+ *
+ * <p>Version 4 belongs to protocol V1, whose clients cannot write. It comes from a process that
+ * ends another one's transaction, as Flink does at recovery, and so has no records to overtake.
  */
 final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
+  private static final int FIRST_TRANSACTION_V2_VERSION = 5;
+
   /** Kafka's epoch has 15 bits, so the transaction with this one is followed by a new epoch. */
   private static final short LAST_KAFKA_EPOCH = Short.MAX_VALUE - 1;
 
@@ -48,7 +53,9 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
     } else if (!Limits.isValidKey(data.transactionalId())
         || id.shard() != Shards.getHomeShard(data.transactionalId(), shardCount)) {
       sendError(request, Errors.INVALID_PRODUCER_ID_MAPPING);
-    } else if (loop.node.isEndTxnRetryRequired() && !request.getConnection().recordEndTxn(data)) {
+    } else if (!isResumed(request)
+        && loop.node.isEndTxnRetryRequired()
+        && !request.getConnection().recordEndTxn(data)) {
       sendError(request, Errors.CONCURRENT_TRANSACTIONS);
     } else {
       broker
@@ -78,6 +85,8 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       sendError(request, convertError(status == null ? ErrorCode.TIMED_OUT : status.error()));
     } else if (decision.isCommitted() && !data.committed()) {
       sendError(request, Errors.INVALID_TXN_STATE);
+    } else if (isResumed(request)) {
+      reportOutcome(request, data, decision);
     } else if (decision.abortReason() == AbortReason.FENCED) {
       reopenClosedEpoch(request, data);
     } else if (!decision.isCommitted() && data.committed()) {
@@ -86,6 +95,21 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       sendNextEpoch(request, data.producerId(), data.producerEpoch() + 1);
     } else {
       rollOverEpoch(request, data);
+    }
+  }
+
+  private static boolean isResumed(KafkaRequest request) {
+    return request.getVersion() < FIRST_TRANSACTION_V2_VERSION;
+  }
+
+  /** The response cannot carry a next epoch, so the client must initialize before it continues. */
+  private void reportOutcome(KafkaRequest request, EndTxnRequestData data, Decision decision) {
+    if (decision.abortReason() == AbortReason.FENCED) {
+      sendError(request, Errors.PRODUCER_FENCED);
+    } else if (decision.isCommitted() != data.committed()) {
+      sendError(request, Errors.INVALID_TXN_STATE);
+    } else {
+      request.sendResponse(new EndTxnResponseData());
     }
   }
 
@@ -143,7 +167,8 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   }
 
   private void sendError(KafkaRequest request, Errors error) {
-    EndTxnResponseData response = new EndTxnResponseData().setErrorCode(error.code());
+    EndTxnResponseData response =
+        new EndTxnResponseData().setErrorCode(request.encodeTransactionError(error));
     if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
       loop.getEventLoop().schedule(UNAVAILABLE_DELAY_NANOS, () -> request.sendResponse(response));
     } else {

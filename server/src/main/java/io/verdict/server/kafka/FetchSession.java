@@ -3,6 +3,7 @@ package io.verdict.server.kafka;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.PartitionWatch.Update;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -261,11 +262,11 @@ final class FetchSession {
     partition.watch = null;
     clearStarting(partition);
     suspendedPartitions.remove(partition);
-    for (Update update : partition.bufferedUpdates) {
-      watch.budget.releaseBytes(update.sizeBytes());
-      bufferedBytes -= update.sizeBytes();
+    for (ByteBuffer batch : partition.bufferedBatches) {
+      watch.budget.releaseBytes(batch.remaining());
+      bufferedBytes -= batch.remaining();
     }
-    partition.bufferedUpdates.clear();
+    partition.bufferedBatches.clear();
     loop.postTask(loop.getLoopIndex(watch.groupId), owner -> owner.watcher.cancelWatch(watch));
   }
 
@@ -308,10 +309,8 @@ final class FetchSession {
     partition.recordState(update);
     readyPartitions.add(partition);
     hasNewError |= update.error() != Errors.NONE;
-    if (update.sizeBytes() > 0) {
-      partition.bufferedUpdates.add(update);
-      bufferedBytes += update.sizeBytes();
-    }
+    partition.bufferedBatches.addAll(update.batches());
+    bufferedBytes += update.sizeBytes();
     if (update.isSuspended()) {
       suspendedPartitions.add(partition);
       scheduleRetry();
@@ -370,10 +369,10 @@ final class FetchSession {
         continue;
       }
       // Buffered records are committed, so they are sent before a later error.
-      Errors error = partition.bufferedUpdates.isEmpty() ? partition.error : Errors.NONE;
+      Errors error = partition.bufferedBatches.isEmpty() ? partition.error : Errors.NONE;
       MemoryRecords records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
       boolean hasRecords = records.sizeInBytes() > 0;
-      boolean isDelayed = !hasRecords && !partition.bufferedUpdates.isEmpty();
+      boolean isDelayed = !hasRecords && !partition.bufferedBatches.isEmpty();
       sizeBytes += records.sizeInBytes();
       hasNewError |= error != partition.error;
       if (!isDelayed || pending.isFull) {
@@ -388,7 +387,7 @@ final class FetchSession {
       // A partition that was served goes behind those that were not, in both queues.
       if (isDelayed) {
         readyPartitions.add(partition);
-      } else if (!partition.bufferedUpdates.isEmpty()) {
+      } else if (!partition.bufferedBatches.isEmpty()) {
         partlySent.add(partition);
       }
       if (hasRecords && suspendedPartitions.remove(partition)) {

@@ -1,8 +1,11 @@
 package io.verdict.server.kafka;
 
+import com.google.common.math.IntMath;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.transaction.Limits;
+import java.math.RoundingMode;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -16,6 +19,7 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
   /** Every client of transaction protocol V2 has it, so an earlier version fences nobody. */
   private static final int FIRST_TRANSACTIONAL_VERSION = 5;
 
+  private static final ThrottledLog REFUSALS = new ThrottledLog(InitProducerIdHandler.class);
   private static final Logger LOG = LoggerFactory.getLogger(InitProducerIdHandler.class);
 
   private final KafkaLoop loop;
@@ -28,15 +32,26 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
   public void handleRequest(KafkaRequest request, InitProducerIdRequestData data) {
     String transactionalId = data.transactionalId();
     int timeoutMillis = data.transactionTimeoutMs();
+    int timeoutSeconds = IntMath.divide(timeoutMillis, 1_000, RoundingMode.CEILING);
     if (transactionalId == null) {
       // 63 random bits are unique enough, and need no quorum.
       long producerId = loop.getEventLoop().getRandom().nextLong() >>> 1;
-      request.sendResponse(createResponse(Errors.NONE, producerId));
+      request.sendResponse(new InitProducerIdResponseData().setProducerId(producerId));
     } else if (request.getVersion() < FIRST_TRANSACTIONAL_VERSION) {
       request.sendResponse(createResponse(Errors.UNSUPPORTED_VERSION, -1));
     } else if (!Limits.isValidKey(transactionalId)) {
       request.sendResponse(createResponse(Errors.INVALID_REQUEST, -1));
-    } else if (timeoutMillis <= 0 || timeoutMillis > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
+    } else if (timeoutSeconds <= 0
+        || !KafkaProducerId.isEncodableTimeout(timeoutSeconds)
+        || !request.isValidTransactionTimeout(timeoutSeconds)) {
+      // The response has no message field.
+      REFUSALS.logEvent(
+          () ->
+              "Refused transaction.timeout.ms=%d: expected 1 to transaction.max.timeout.ms=%d, in %s"
+                  .formatted(
+                      timeoutMillis,
+                      loop.node.getMaxTransactionTimeoutMillis(),
+                      KafkaProducerId.TIMEOUT_RULE));
       request.sendResponse(createResponse(Errors.INVALID_TRANSACTION_TIMEOUT, -1));
     } else {
       openEpoch(
@@ -44,7 +59,7 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
           request,
           transactionalId,
           data.producerId() < 0 ? null : KafkaProducerId.decodeId(data.producerId()),
-          (timeoutMillis + 999) / 1_000,
+          timeoutSeconds,
           (error, producerId) -> request.sendResponse(createResponse(error, producerId)));
     }
   }
@@ -90,9 +105,11 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
   }
 
   private static InitProducerIdResponseData createResponse(Errors error, long producerId) {
+    int kafkaEpoch =
+        error == Errors.NONE ? KafkaProducerId.decodeId(producerId).getInitialKafkaEpoch() : -1;
     return new InitProducerIdResponseData()
         .setErrorCode(error.code())
         .setProducerId(producerId)
-        .setProducerEpoch((short) (error == Errors.NONE ? 0 : -1));
+        .setProducerEpoch((short) kafkaEpoch);
   }
 }

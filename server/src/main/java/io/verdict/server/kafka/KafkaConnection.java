@@ -92,6 +92,10 @@ public final class KafkaConnection {
     return loop.getContext().authorizer();
   }
 
+  KafkaNode getNode() {
+    return loop.node;
+  }
+
   public String getClientHost() {
     return transport.getClientHost();
   }

@@ -1,5 +1,6 @@
 package io.verdict.server.kafka;
 
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.runtime.LoopContext;
 import java.util.Objects;
@@ -19,6 +20,7 @@ public final class KafkaNode {
   private final AtomicReferenceArray<@Nullable KafkaLoop> loops;
   private final AtomicInteger startedLoopCount = new AtomicInteger();
   private volatile boolean isEndTxnRetryRequired = true;
+  private volatile int maxTransactionTimeoutMillis = Limits.MAX_TRANSACTION_TIMEOUT_MILLIS;
 
   /** Takes the limit on buffered requests, and separately on buffered responses. */
   public KafkaNode(int loopCount, long bufferBytes) {
@@ -45,7 +47,7 @@ public final class KafkaNode {
     loop.registerHandler(ApiKeys.PRODUCE, 3, 13, new ProduceHandler(loop));
     loop.registerHandler(ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(loop));
     loop.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, new InitProducerIdHandler(loop));
-    loop.registerHandler(ApiKeys.END_TXN, 5, 5, new EndTxnHandler(loop));
+    loop.registerHandler(ApiKeys.END_TXN, 4, 5, new EndTxnHandler(loop));
     registerAdminHandlers(loop);
     loops.set(context.loopIndex(), loop);
     startedLoopCount.incrementAndGet();
@@ -69,6 +71,14 @@ public final class KafkaNode {
 
   boolean isEndTxnRetryRequired() {
     return isEndTxnRetryRequired;
+  }
+
+  public void setMaxTransactionTimeoutMillis(int timeoutMillis) {
+    maxTransactionTimeoutMillis = timeoutMillis;
+  }
+
+  int getMaxTransactionTimeoutMillis() {
+    return maxTransactionTimeoutMillis;
   }
 
   private static void registerAdminHandlers(KafkaLoop loop) {

@@ -1,10 +1,13 @@
 package io.verdict.server.kafka;
 
+import com.google.common.base.Strings;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -12,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that awaits its response. It is confined to its connection's event loop. */
 public final class KafkaRequest {
+  /** Kafka Streams appends this to the client id, whatever the application configures. */
+  private static final Pattern STREAMS_PRODUCER_SUFFIX =
+      Pattern.compile("-StreamThread-\\d+-producer$");
+
   private final int sizeBytes;
 
   private final KafkaConnection connection;
@@ -34,6 +41,22 @@ public final class KafkaRequest {
     return connection
         .getAuthorizer()
         .isAllowed(connection.getPrincipal(), operation, type, resourceName);
+  }
+
+  /** Returns whether this node accepts a timeout that was rounded up to {@code timeoutSeconds}. */
+  public boolean isValidTransactionTimeout(int timeoutSeconds) {
+    return (timeoutSeconds - 1) * 1_000 < connection.getNode().getMaxTransactionTimeoutMillis();
+  }
+
+  /**
+   * Returns the code that tells this client of {@code error}. Kafka Streams stops on
+   * TRANSACTION_ABORTABLE and recovers only from fencing, which other applications treat as fatal.
+   */
+  public short encodeTransactionError(Errors error) {
+    return error == Errors.TRANSACTION_ABORTABLE
+            && STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find()
+        ? Errors.INVALID_PRODUCER_EPOCH.code()
+        : error.code();
   }
 
   public int getSizeBytes() {

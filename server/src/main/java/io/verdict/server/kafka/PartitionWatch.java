@@ -35,7 +35,6 @@ final class PartitionWatch {
   /**
    * The state of a partition, and the records that follow those of the previous update.
    *
-   * @param nextOffset the offset that a client fetches after {@code batches}
    * @param isSuspended whether the watch reads nothing more until it is resumed
    */
   record Update(
@@ -44,14 +43,13 @@ final class PartitionWatch {
       long lastStableOffset,
       List<ByteBuffer> batches,
       int sizeBytes,
-      long nextOffset,
       boolean isSuspended) {
     static Update createSuspension(Errors error) {
-      return new Update(error, -1, -1, List.of(), 0, -1, true);
+      return new Update(error, -1, -1, List.of(), 0, true);
     }
 
     static Update createError(Errors error) {
-      return new Update(error, -1, -1, List.of(), 0, -1, false);
+      return new Update(error, -1, -1, List.of(), 0, false);
     }
   }
 

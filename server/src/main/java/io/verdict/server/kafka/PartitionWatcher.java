@@ -168,7 +168,7 @@ final class PartitionWatcher {
     sendRecords(watch, partition, batches, sizeBytes, /* isSuspended= */ false);
   }
 
-  private static long getEndOffset(ByteBuffer batch) {
+  static long getEndOffset(ByteBuffer batch) {
     return batch.getLong(batch.position())
         + batch.getInt(batch.position() + DefaultRecordBatch.LAST_OFFSET_DELTA_OFFSET)
         + 1;
@@ -203,7 +203,6 @@ final class PartitionWatcher {
             partition.getLastStableOffset(),
             batches,
             sizeBytes,
-            watch.nextOffset,
             isSuspended));
   }
 

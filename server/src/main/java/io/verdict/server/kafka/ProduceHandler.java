@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
@@ -56,8 +57,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         PartitionKey key = new PartitionKey(topic.name(), topic.topicId(), partition.index());
         int groupId = key.findGroupId(loop.getMetadata());
         Consumer<Result> callback =
-            pending.addPart(
-                result -> copyResult(result, groupId, target, response, request.getVersion()));
+            pending.addPart(result -> copyResult(result, groupId, target, response, request));
         byte[] batch = copyBatch(partition);
         Result refusal = findRefusal(request, data, key, groupId, batch);
         if (refusal != null) {
@@ -101,6 +101,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
     if (isTransactional && data.transactionalId() == null) {
       return new Result(Errors.INVALID_RECORD, "A transactional batch needs a transactional id");
+    }
+    if (isTransactional
+        && !request.isValidTransactionTimeout(
+            KafkaProducerId.decodeId(RecordBatches.getProducerId(batch)).timeoutSeconds())) {
+      return new Result(
+          Errors.INVALID_TRANSACTION_TIMEOUT,
+          "transaction.timeout.ms exceeds the partition leader's transaction.max.timeout.ms");
     }
     return null;
   }
@@ -154,12 +161,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       case UNKNOWN_TOPIC -> new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
       case OVERLOADED -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The partition is overloaded");
       case DISK_FULL -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The leader's disk is full");
-      case LIMIT_EXCEEDED ->
-          new Result(
-              Errors.MESSAGE_TOO_LARGE,
-              "The batch of "
-                  + batch.length
-                  + " bytes exceeds max.message.bytes, or a limit of its transaction or partition");
+      case LIMIT_EXCEEDED -> convertExceededLimit(owner.getPartition(groupId), batch);
       case NOT_AUTHORIZED ->
           new Result(
               Errors.TOPIC_AUTHORIZATION_FAILED,
@@ -185,6 +187,19 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     };
   }
 
+  /** The Java client splits and resends a batch after MESSAGE_TOO_LARGE, without a retry limit. */
+  private static Result convertExceededLimit(@Nullable Partition partition, byte[] batch) {
+    if (partition != null && batch.length > partition.getMaxBatchBytes(/* isNative= */ false)) {
+      return new Result(
+          Errors.MESSAGE_TOO_LARGE,
+          "The batch of %d bytes exceeds max.message.bytes".formatted(batch.length));
+    }
+    return new Result(
+        Errors.POLICY_VIOLATION,
+        "The transaction exceeds %d bytes in this partition, or the partition has too many producers"
+            .formatted(Limits.MAX_TRANSACTION_BYTES));
+  }
+
   /** A client retries through a failover, but a transaction does not wait for a lost majority. */
   private static Result convertUnavailability(
       KafkaLoop owner, int groupId, boolean isTransactional, ErrorCode error) {
@@ -204,14 +219,14 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       int groupId,
       PartitionProduceResponse target,
       ProduceResponseData response,
-      short version) {
+      KafkaRequest request) {
     target
-        .setErrorCode(result.error().code())
+        .setErrorCode(request.encodeTransactionError(result.error()))
         .setErrorMessage(result.message())
         .setBaseOffset(result.baseOffset())
         .setLogStartOffset(result.startOffset());
     Leadership.Hint hint = Leadership.findHint(loop.getMetadata(), groupId, result.error());
-    if (hint == null || version < FIRST_VERSION_WITH_LEADER_HINT) {
+    if (hint == null || request.getVersion() < FIRST_VERSION_WITH_LEADER_HINT) {
       return;
     }
     BrokerMetadata leader = hint.broker();

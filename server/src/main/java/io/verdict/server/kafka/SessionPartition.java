@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class SessionPartition {
   final PartitionKey key;
 
-  /** The updates with records that have not been sent. */
-  final ArrayDeque<Update> bufferedUpdates = new ArrayDeque<>(2);
+  /** The batches that have not been sent. */
+  final ArrayDeque<ByteBuffer> bufferedBatches = new ArrayDeque<>(2);
 
   // The client's latest parameters.
   long fetchOffset;
@@ -23,7 +23,7 @@ final class SessionPartition {
   int groupId = PartitionKey.NO_GROUP;
   @Nullable PartitionWatch watch;
 
-  /** The fetch offset at which the buffered updates continue. */
+  /** The fetch offset at which the buffered batches continue. */
   long bufferOffset;
 
   /** Whether the current watch has yet to send its first update. */
@@ -54,32 +54,25 @@ final class SessionPartition {
   /**
    * Removes buffered records up to the partition's limit and {@code availableBytes}.
    *
-   * @param mustProgress whether the first update may exceed {@code availableBytes}
+   * @param mustProgress whether the first batch may exceed both limits
    */
   MemoryRecords takeRecords(int availableBytes, boolean mustProgress) {
+    int limitBytes = Math.min(availableBytes, maxBytes);
     int sizeBytes = 0;
-    int updateCount = 0;
-    for (Update update : bufferedUpdates) {
-      boolean fits =
-          updateCount == 0
-              ? mustProgress || update.sizeBytes() <= availableBytes
-              : sizeBytes + update.sizeBytes() <= Math.min(availableBytes, maxBytes);
-      if (!fits) {
+    for (ByteBuffer batch : bufferedBatches) {
+      if (sizeBytes + batch.remaining() > limitBytes && !(mustProgress && sizeBytes == 0)) {
         break;
       }
-      sizeBytes += update.sizeBytes();
-      updateCount++;
+      sizeBytes += batch.remaining();
     }
-    if (updateCount == 0) {
+    if (sizeBytes == 0) {
       return MemoryRecords.EMPTY;
     }
     ByteBuffer records = ByteBuffer.allocate(sizeBytes);
-    for (; updateCount > 0; updateCount--) {
-      Update update = bufferedUpdates.removeFirst();
-      for (ByteBuffer batch : update.batches()) {
-        records.put(batch.duplicate());
-      }
-      bufferOffset = update.nextOffset();
+    while (records.hasRemaining()) {
+      ByteBuffer batch = bufferedBatches.removeFirst();
+      records.put(batch.duplicate());
+      bufferOffset = PartitionWatcher.getEndOffset(batch);
     }
     Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
     return MemoryRecords.readableRecords(records.flip());

@@ -10,6 +10,7 @@ import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.coordinator.RocksDbStoreFactory;
 import io.verdict.server.fault.FaultInjector;
 import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.kafka.KafkaProducerId;
 import io.verdict.server.kafka.NettyKafkaTransport;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.FileDisk;
@@ -58,6 +59,9 @@ public final class ServerProcess {
     ComponentConfigs components = ComponentConfigs.parseSettings(settings);
     int loopCount = getLoopCount(settings);
     boolean isEndTxnRetryRequired = settings.getBoolean(Setting.KAFKA_END_TXN_RETRY);
+    int maxTransactionTimeoutMillis =
+        settings.getInteger(
+            Setting.TRANSACTION_MAX_TIMEOUT_MS, 1, KafkaProducerId.MAX_TIMEOUT_MILLIS);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network =
         new NettyNetwork(
@@ -94,6 +98,7 @@ public final class ServerProcess {
     EventLoop firstLoop = network.getLoops().get(0);
     firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
     node.getKafkaNode().setEndTxnRetryRequired(isEndTxnRetryRequired);
+    node.getKafkaNode().setMaxTransactionTimeoutMillis(maxTransactionTimeoutMillis);
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
     if (httpListener != null) {
       HttpSettings.startService(httpListener, security, config, node, authenticator);

@@ -65,6 +65,9 @@ public enum Setting {
   KAFKA_END_TXN_RETRY(
       "true",
       "Makes a stock Kafka producer repeat each commit and abort, which keeps its transactions atomic. Disable it only if every producer calls `flush()` before both."),
+  TRANSACTION_MAX_TIMEOUT_MS(
+      "900000",
+      "The largest `transaction.timeout.ms` of a stock Kafka producer, up to 7 days. Use one value on all brokers. Flink's default needs `3600000`."),
   FAULT_INJECTION_ENABLE(
       "false", "Lets clients inject faults, including the loss of all data. For tests only."),
   STATE_LOG_RETENTION_BYTES(

@@ -135,6 +135,21 @@ class ProducerFencingTest extends CoordinatorFixture {
   }
 
   @Test
+  void anOpenTransactionKeepsItsEpochOpen() {
+    ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
+    TransactionId id = createId(HOME_SHARD, 0);
+    for (int count = 0; count < 6; count++) {
+      simulator.runFor(IDLE_TIMEOUT.dividedBy(2));
+      cluster.sendMessages(
+          broker,
+          cluster.waitForLeader(HOME_SHARD),
+          HOME_SHARD,
+          new InquireOutcome(GroupIds.FIRST_PARTITION, id, null));
+    }
+    assertThat(commitTransaction(id, null).isCommitted()).isTrue();
+  }
+
+  @Test
   void activityOnAnotherShardOrARefreshKeepsAnEpochOpen() {
     for (int sequence = 0; sequence < 3; sequence++) {
       simulator.runFor(IDLE_TIMEOUT.dividedBy(2));

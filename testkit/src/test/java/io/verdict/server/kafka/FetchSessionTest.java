@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every partition of every session makes progress. */
 class FetchSessionTest {
@@ -18,6 +20,22 @@ class FetchSessionTest {
   private static final Duration PROCESSING_TIME = Duration.ofSeconds(11);
 
   private final FetchFixture fixture = new FetchFixture();
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "15000, 1", "35000, 3"})
+  void limitsEachResponseToMaxBytesOrOneBatch(int maxBytes, long expectedBatchCount) {
+    fixture.commitRecords(0, 12, 10_000);
+    fixture.commitRecords(1, 12, 10_000);
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0, 1);
+    consumer.maxBytes = maxBytes;
+
+    for (int fetchCount = 1; fetchCount <= 4; fetchCount++) {
+      consumer.fetchRecords();
+      assertThat(consumer.positions.get(0) + consumer.positions.get(1))
+          .isEqualTo(fetchCount * expectedBatchCount);
+    }
+    assertThat(consumer.positions.values()).containsOnly(2 * expectedBatchCount);
+  }
 
   @Test
   void deliversAPartitionThatWasAddedWhileTheSessionChangedToTopicIds() {

@@ -30,6 +30,7 @@ final class SimulatedConsumer implements KafkaTransport {
   Uuid topicId;
 
   int maxWaitMillis = 500;
+  int maxBytes = Integer.MAX_VALUE;
   boolean isReading = true;
   boolean isClosed;
 
@@ -69,6 +70,7 @@ final class SimulatedConsumer implements KafkaTransport {
     RequestHeader header = new RequestHeader(ApiKeys.FETCH, version, "test", 1);
     ByteBuffer frame =
         FetchRequest.Builder.forConsumer(version, maxWaitMillis, 1, data.toSend())
+            .setMaxBytes(maxBytes)
             .metadata(data.metadata())
             .removed(data.toForget())
             .replaced(data.toReplace())
