@@ -128,7 +128,7 @@ final class PeerLink {
     }
     if (silenceNanos >= CLOSE_TIMEOUT_NANOS) {
       connection.close();
-    } else if (nowNanos >= nextHeartbeatNanos) {
+    } else if (nowNanos >= nextHeartbeatNanos && !host.getPeerMonitor().isProbing(connection)) {
       nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
       connection.send(new Heartbeat(host.getStore().getSyncedWalPosition()));
     }

@@ -19,6 +19,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class RaftHost implements ReplicaHost {
   private final PositionWitness witness;
   private final RaftConfig config;
   private final CatchUpThrottle throttle;
+  private final PeerMonitor peerMonitor;
   private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
   private final Int2ObjectHashMap<RaftReplica> replicas = new Int2ObjectHashMap<>();
   private final List<RaftReplica> electedReplicas = new ArrayList<>();
@@ -67,6 +69,7 @@ public final class RaftHost implements ReplicaHost {
     this.witness = witness;
     this.config = config;
     throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
+    peerMonitor = new PeerMonitor(this);
     store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
     store.setSyncListener(this::completeSyncs);
     context.dispatcher().register(RaftMessage.class, this::handleMessage);
@@ -95,6 +98,7 @@ public final class RaftHost implements ReplicaHost {
       electedReplicas.add(replica);
     }
     replica.open(stateMachine);
+    peerMonitor.invalidatePeers();
     return stateMachine;
   }
 
@@ -114,6 +118,7 @@ public final class RaftHost implements ReplicaHost {
     if (replica != null) {
       electedReplicas.remove(replica);
       replica.close();
+      peerMonitor.invalidatePeers();
     }
     if (replica != null || unopenedLogs.remove(groupId) != null) {
       store.deleteLog(groupId);
@@ -123,6 +128,14 @@ public final class RaftHost implements ReplicaHost {
   @Override
   public @Nullable Replica getReplica(int groupId) {
     return replicas.get(groupId);
+  }
+
+  public PeerMonitor getPeerMonitor() {
+    return peerMonitor;
+  }
+
+  Collection<RaftReplica> getReplicas() {
+    return replicas.values();
   }
 
   /** Returns how many elections the replicas of this loop have won since the node started. */
@@ -227,6 +240,7 @@ public final class RaftHost implements ReplicaHost {
       connection.send(
           new HeartbeatResponse(store.getSyncedWalPosition(), stalled, store.isDiskFull()));
     } else if (message instanceof HeartbeatResponse response) {
+      peerMonitor.recordResponse(connection);
       PeerLink link = links.get(connection);
       if (link != null) {
         link.handleHeartbeatResponse(response);

@@ -457,6 +457,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     int[] sortedIds = Arrays.stream(nodeIds).sorted().distinct().toArray();
     if (!Arrays.equals(sortedIds, targetIds)) {
       targetIds = sortedIds;
+      host.getPeerMonitor().invalidatePeers();
       if (leader != null) {
         leader.updateReplicators();
       }

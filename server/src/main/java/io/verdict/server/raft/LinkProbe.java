@@ -1,0 +1,100 @@
+package io.verdict.server.raft;
+
+import io.verdict.protocol.message.RaftMessage.Heartbeat;
+import io.verdict.protocol.net.Connection;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the round trip to one event loop of a peer, with one heartbeat in flight. Every round
+ * adds a sample, so that a slow period is weighted by its duration. Silence is counted in rounds,
+ * so that a pause of this loop counts as one round at most.
+ */
+final class LinkProbe {
+  private static final int WINDOW_ROUND_COUNT = 30;
+  private static final int RESEND_ROUND_COUNT = 20;
+
+  final int nodeId;
+
+  /** Any group of the remote loop. */
+  int groupId;
+
+  private final RaftHost host;
+  private final long[] sampleNanos = new long[WINDOW_ROUND_COUNT];
+  private final long[] sortedSampleNanos = new long[WINDOW_ROUND_COUNT];
+  private int nextSampleIndex;
+  private @Nullable Connection connection;
+  private boolean isPending;
+  private int pendingRoundCount;
+  private int silentRoundCount;
+  private long sendNanos;
+  private long lastReceiveNanos;
+  private long lastRoundTripNanos;
+  private long toleranceNanos;
+
+  LinkProbe(RaftHost host, int nodeId) {
+    this.host = host;
+    this.nodeId = nodeId;
+  }
+
+  @Nullable Connection getConnection() {
+    return connection;
+  }
+
+  int getSilentRoundCount() {
+    return silentRoundCount;
+  }
+
+  /** Returns a high round trip from before the current silence, which would otherwise raise it. */
+  long getToleranceNanos() {
+    return toleranceNanos;
+  }
+
+  long getRoundTripNanos(int percentile) {
+    return sortedSampleNanos[(WINDOW_ROUND_COUNT - 1) * percentile / 100];
+  }
+
+  void runRound(long nowNanos) {
+    Connection current = host.getOpenConnection(nodeId, groupId);
+    if (current == null) {
+      connection = null;
+      silentRoundCount++;
+      return;
+    }
+    if (!current.equals(connection)) {
+      connection = current;
+      isPending = false;
+      lastRoundTripNanos = 0;
+      Arrays.fill(sampleNanos, 0);
+    }
+    // A heartbeat that is queued behind bulk data is late, but the peer still acknowledges that.
+    boolean isSilent = isPending && current.getLastReceiveNanos() == lastReceiveNanos;
+    silentRoundCount = isSilent ? silentRoundCount + 1 : 0;
+    lastReceiveNanos = current.getLastReceiveNanos();
+    addSample(Math.max(lastRoundTripNanos, isPending ? nowNanos - sendNanos : 0));
+    if (!isPending) {
+      isPending = true;
+      pendingRoundCount = 0;
+      sendNanos = nowNanos;
+      toleranceNanos = getRoundTripNanos(90);
+    }
+    if (pendingRoundCount++ % RESEND_ROUND_COUNT == 0) {
+      current.send(new Heartbeat(host.getStore().getSyncedWalPosition()));
+    }
+  }
+
+  void recordResponse() {
+    if (isPending) {
+      isPending = false;
+      silentRoundCount = 0;
+      lastRoundTripNanos = host.getNowNanos() - sendNanos;
+    }
+  }
+
+  private void addSample(long roundTripNanos) {
+    sampleNanos[nextSampleIndex] = roundTripNanos;
+    nextSampleIndex = (nextSampleIndex + 1) % WINDOW_ROUND_COUNT;
+    System.arraycopy(sampleNanos, 0, sortedSampleNanos, 0, WINDOW_ROUND_COUNT);
+    Arrays.sort(sortedSampleNanos);
+  }
+}
