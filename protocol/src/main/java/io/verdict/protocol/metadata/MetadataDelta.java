@@ -77,7 +77,13 @@ public record MetadataDelta(List<Change> changes) {
     }
   }
 
-  /** A change to {@link AccessMetadata}. It is never sent to clients. */
+  /** Replaces the list of impaired brokers. */
+@Tag(15)
+public record SetImpairments(List<Impairment> impairments) implements Change {
+@Override public int getMinVersion() { return Versions.V2; }
+}
+
+/** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 
   /** Adds the ACLs that are absent. */

@@ -19,9 +19,7 @@ import java.util.function.ToLongFunction;
  * end of a link is at fault; that takes the measurements of several nodes.
  */
 public final class PeerMonitor {
-  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-  private static final long MIN_SILENCE_NANOS = MILLISECONDS.toNanos(130);
-  private static final long SLOW_MARGIN_NANOS = MILLISECONDS.toNanos(25);
+  
 
   /** Membership changes are not announced to this class, so it also lists the peers this often. */
   private static final int REFRESH_ROUND_COUNT = 100;
@@ -38,13 +36,10 @@ public final class PeerMonitor {
 
   PeerMonitor(RaftHost host) {
     this.host = host;
-    host.getLoop().scheduleRepeating(PROBE_INTERVAL_NANOS, this::runRound);
+    host.getLoop().scheduleRepeating(host.getTiming().getProbeIntervalNanos(), this::runRound);
   }
 
-  /** Returns whether a round trip is slow, compared with that of healthy nodes. */
-  public static boolean isSlow(long roundTripNanos, long referenceNanos) {
-    return roundTripNanos > 2 * referenceNanos + SLOW_MARGIN_NANOS;
-  }
+  
 
   /** Adds a listener that runs after each round of probes. */
   public void addListener(Runnable listener) {
@@ -63,16 +58,16 @@ public final class PeerMonitor {
 
   /** Returns for how long {@code nodeId} has been unconnected, or has ignored a heartbeat. */
   public long getSilenceNanos(int nodeId) {
-    return getMaximum(nodeId, LinkProbe::getSilentRoundCount) * PROBE_INTERVAL_NANOS;
+    return getMaximum(nodeId, LinkProbe::getSilentRoundCount) * host.getTiming().getProbeIntervalNanos();
   }
 
   /** Returns whether the silence of {@code nodeId} is too long for its recent round trips. */
   public boolean isSilent(int nodeId) {
-    return getMaximum(nodeId, PeerMonitor::getExcessSilenceNanos) >= MIN_SILENCE_NANOS;
+    return getMaximum(nodeId, this::getExcessSilenceNanos) >= host.getTiming().getSuspicionNanos();
   }
 
-  private static long getExcessSilenceNanos(LinkProbe probe) {
-    return probe.getSilentRoundCount() * PROBE_INTERVAL_NANOS - probe.getToleranceNanos();
+  private long getExcessSilenceNanos(LinkProbe probe) {
+    return probe.getSilentRoundCount() * host.getTiming().getProbeIntervalNanos() - probe.getToleranceNanos();
   }
 
   boolean isProbing(Connection connection) {

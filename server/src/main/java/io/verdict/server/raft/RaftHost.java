@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.timing.ReplicationTiming;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -42,6 +43,7 @@ public final class RaftHost implements ReplicaHost {
   private final LogStore store;
   private final PositionWitness witness;
   private final RaftConfig config;
+ private final ReplicationTiming timing;
   private final CatchUpThrottle throttle;
   private final PeerMonitor peerMonitor;
   private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
@@ -68,6 +70,7 @@ public final class RaftHost implements ReplicaHost {
     this.store = store;
     this.witness = witness;
     this.config = config;
+ timing = new ReplicationTiming(context.cluster().getTiming());
     throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
     peerMonitor = new PeerMonitor(this);
     store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
@@ -404,7 +407,9 @@ public final class RaftHost implements ReplicaHost {
     return store;
   }
 
-  RaftConfig getConfig() {
+  ReplicationTiming getTiming() { return timing; }
+
+RaftConfig getConfig() {
     return config;
   }
 

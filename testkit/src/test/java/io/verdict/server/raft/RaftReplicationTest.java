@@ -102,7 +102,8 @@ class RaftReplicationTest {
     recordMessages();
     cluster.runForMillis(10_000);
     assertThat(getMessages(GroupMessage.class)).isEmpty();
-    assertThat(getMessages(Heartbeat.class)).hasSizeBetween(100, 210);
+    // Each of 3 nodes probes 2 peers 20 times a second, whatever the number of groups.
+assertThat(getMessages(Heartbeat.class)).hasSizeBetween(1_150, 1_200);
     assertThat(groupIds).allMatch(id -> cluster.findLeader(id).getReplica(id).hasQuorum());
   }
 
