@@ -20,14 +20,17 @@ public interface ClusterMetadata {
 
   Collection<BrokerMetadata> getBrokers();
 
-/** Returns the live brokers that serve worse than their peers, by node id. */
-Collection<Impairment> getImpairments();
+  /** Returns the live brokers that serve worse than their peers, by node id. */
+  Collection<Impairment> getImpairments();
 
-/** Returns whether a broker is alive and not demoted, so that new work should use it. */
-default boolean isInService(int nodeId) {
-BrokerMetadata broker = getBroker(nodeId);
-return broker != null && broker.alive() && getImpairments().stream().noneMatch(impairment -> impairment.nodeId() == nodeId && impairment.demoted());
-}
+  /** Returns whether a broker is alive and not demoted, so that new work should use it. */
+  default boolean isInService(int nodeId) {
+    BrokerMetadata broker = getBroker(nodeId);
+    return broker != null
+        && broker.alive()
+        && getImpairments().stream()
+            .noneMatch(impairment -> impairment.nodeId() == nodeId && impairment.demoted());
+  }
 
   @Nullable TopicMetadata getTopic(String name);
 

@@ -78,12 +78,15 @@ public record MetadataDelta(List<Change> changes) {
   }
 
   /** Replaces the list of impaired brokers. */
-@Tag(15)
-public record SetImpairments(List<Impairment> impairments) implements Change {
-@Override public int getMinVersion() { return Versions.V2; }
-}
+  @Tag(15)
+  public record SetImpairments(List<Impairment> impairments) implements Change {
+    @Override
+    public int getMinVersion() {
+      return Versions.V2;
+    }
+  }
 
-/** A change to {@link AccessMetadata}. It is never sent to clients. */
+  /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 
   /** Adds the ACLs that are absent. */

@@ -47,7 +47,7 @@ public final class MetadataImage implements ClusterMetadata {
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
   private boolean rebalancing;
- private List<Impairment> impairments = List.of();
+  private List<Impairment> impairments = List.of();
   private int clusterVersion = Versions.V1;
   private Timing timing = Timing.DEFAULT;
   private long version;
@@ -77,7 +77,7 @@ public final class MetadataImage implements ClusterMetadata {
     access.clear();
     topicsByName.clear();
     topicsById.clear();
- impairments = List.of();
+    impairments = List.of();
     clusterVersion = Versions.V1;
     timing = Timing.DEFAULT;
     Update update = applyDelta(newVersion, snapshot);
@@ -104,7 +104,9 @@ public final class MetadataImage implements ClusterMetadata {
     }
     changes.add(new SetNextGroupId(nextGroupId));
     changes.add(new SetRebalancing(rebalancing));
- if (!impairments.isEmpty()) { changes.add(new MetadataDelta.SetImpairments(impairments)); }
+    if (!impairments.isEmpty()) {
+      changes.add(new MetadataDelta.SetImpairments(impairments));
+    }
     sortedBrokers.forEach(broker -> changes.add(new SetBroker(broker)));
     PartitionChanges values = new PartitionChanges();
     for (TopicMetadata topic : topicsByName.values()) {
@@ -146,8 +148,9 @@ public final class MetadataImage implements ClusterMetadata {
     } else if (change instanceof SetClusterSettings set) {
       clusterVersion = set.clusterVersion();
       timing = set.timing();
-    } else if (change instanceof MetadataDelta.SetImpairments set) { impairments = set.impairments();
-} else if (change instanceof SetNextGroupId set) {
+    } else if (change instanceof MetadataDelta.SetImpairments set) {
+      impairments = set.impairments();
+    } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
       rebalancing = ((SetRebalancing) change).rebalancing();
@@ -274,7 +277,10 @@ public final class MetadataImage implements ClusterMetadata {
     return sortedBrokers;
   }
 
-@Override public List<Impairment> getImpairments() { return impairments; }
+  @Override
+  public List<Impairment> getImpairments() {
+    return impairments;
+  }
 
   @Override
   public @Nullable TopicMetadata getTopic(String name) {

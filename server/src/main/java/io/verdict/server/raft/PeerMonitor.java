@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Connection;
@@ -19,7 +18,6 @@ import java.util.function.ToLongFunction;
  * end of a link is at fault; that takes the measurements of several nodes.
  */
 public final class PeerMonitor {
-  
 
   /** Membership changes are not announced to this class, so it also lists the peers this often. */
   private static final int REFRESH_ROUND_COUNT = 100;
@@ -39,8 +37,6 @@ public final class PeerMonitor {
     host.getLoop().scheduleRepeating(host.getTiming().getProbeIntervalNanos(), this::runRound);
   }
 
-  
-
   /** Adds a listener that runs after each round of probes. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
@@ -58,7 +54,8 @@ public final class PeerMonitor {
 
   /** Returns for how long {@code nodeId} has been unconnected, or has ignored a heartbeat. */
   public long getSilenceNanos(int nodeId) {
-    return getMaximum(nodeId, LinkProbe::getSilentRoundCount) * host.getTiming().getProbeIntervalNanos();
+    return getMaximum(nodeId, LinkProbe::getSilentRoundCount)
+        * host.getTiming().getProbeIntervalNanos();
   }
 
   /** Returns whether the silence of {@code nodeId} is too long for its recent round trips. */
@@ -67,7 +64,8 @@ public final class PeerMonitor {
   }
 
   private long getExcessSilenceNanos(LinkProbe probe) {
-    return probe.getSilentRoundCount() * host.getTiming().getProbeIntervalNanos() - probe.getToleranceNanos();
+    return probe.getSilentRoundCount() * host.getTiming().getProbeIntervalNanos()
+        - probe.getToleranceNanos();
   }
 
   boolean isProbing(Connection connection) {

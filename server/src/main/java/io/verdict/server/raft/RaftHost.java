@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-import io.verdict.protocol.timing.ReplicationTiming;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -17,6 +16,7 @@ import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public final class RaftHost implements ReplicaHost {
   private final LogStore store;
   private final PositionWitness witness;
   private final RaftConfig config;
- private final ReplicationTiming timing;
+  private final ReplicationTiming timing;
   private final CatchUpThrottle throttle;
   private final PeerMonitor peerMonitor;
   private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
@@ -70,7 +70,7 @@ public final class RaftHost implements ReplicaHost {
     this.store = store;
     this.witness = witness;
     this.config = config;
- timing = new ReplicationTiming(context.cluster().getTiming());
+    timing = new ReplicationTiming(context.cluster().getTiming());
     throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
     peerMonitor = new PeerMonitor(this);
     store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
@@ -407,9 +407,11 @@ public final class RaftHost implements ReplicaHost {
     return store;
   }
 
-  ReplicationTiming getTiming() { return timing; }
+  ReplicationTiming getTiming() {
+    return timing;
+  }
 
-RaftConfig getConfig() {
+  RaftConfig getConfig() {
     return config;
   }
 

@@ -103,7 +103,7 @@ class RaftReplicationTest {
     cluster.runForMillis(10_000);
     assertThat(getMessages(GroupMessage.class)).isEmpty();
     // Each of 3 nodes probes 2 peers 20 times a second, whatever the number of groups.
-assertThat(getMessages(Heartbeat.class)).hasSizeBetween(1_150, 1_200);
+    assertThat(getMessages(Heartbeat.class)).hasSizeBetween(1_150, 1_200);
     assertThat(groupIds).allMatch(id -> cluster.findLeader(id).getReplica(id).hasQuorum());
   }
 
