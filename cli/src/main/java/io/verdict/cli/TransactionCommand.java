@@ -42,6 +42,9 @@ import picocli.CommandLine.Parameters;
 final class TransactionCommand {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+  /** Outlasts an election, and leaves the JVM time to start within the bound on a refusal. */
+  private static final String QUORUM_TIMEOUT_MILLIS = "1000";
+
   record OpenTransactionList(List<OpenTransactionRow> transactions) {}
 
   record OpenTransactionRow(
@@ -74,6 +77,7 @@ final class TransactionCommand {
       checkKey("--key", key);
     }
     Map<String, String> properties = client.readProperties();
+    properties.putIfAbsent("quorum.timeout.ms", QUORUM_TIMEOUT_MILLIS);
     if (transactionalId != null) {
       checkKey("--transactional-id", transactionalId);
       properties.put("transactional.id", transactionalId);

@@ -263,6 +263,19 @@ class KafkaProtocolIT {
   }
 
   @Test
+  void abortsATransactionAcrossTheRecreationOfItsTopic() throws IOException {
+    createTopic("recreated", 1);
+    long producerId = initProducer("recreated");
+    assertThat(produceTransactional("recreated", producerId, 0).errorCode()).isZero();
+    admin.deleteTopic("recreated");
+    createTopic("recreated", 1);
+    assertThat(produceTransactional("recreated", producerId, 0).errorCode()).isZero();
+
+    assertThat(endTransaction("recreated", producerId, 0, true).errorCode())
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
+  }
+
+  @Test
   void namesTheDefectOfACorruptBatch() throws IOException {
     createTopic("corrupt", 1);
     MemoryRecords batch = createBatch();

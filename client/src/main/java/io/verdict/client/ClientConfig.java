@@ -42,6 +42,7 @@ final class ClientConfig {
     defineProperty("retry.backoff.ms", ConfigDef.Type.INT, 10, between(1, 1_000));
     defineProperty("retry.backoff.max.ms", ConfigDef.Type.INT, 200, between(1, 1_000));
     defineProperty("max.block.ms", ConfigDef.Type.INT, 30_000, atLeast(1));
+    defineProperty("quorum.timeout.ms", ConfigDef.Type.INT, Integer.MAX_VALUE, atLeast(1));
     defineProperty("transactional.id", ConfigDef.Type.STRING, null, null);
     defineProperty(
         "transaction.timeout.ms",

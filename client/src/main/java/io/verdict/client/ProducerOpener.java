@@ -22,6 +22,9 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
   private final ClusterClient cluster;
   private @Nullable ProducerSession session;
 
+  /** The active time at which a server first answered or failed, or a recent one until then. */
+  private long firstContactNanos;
+
   private ProducerOpener(
       EventLoop loop,
       ClientConfig config,
@@ -61,10 +64,15 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The action only releases resources.
   private void startTimeout() {
-    EventLoop.Timer timer = loop.schedule(config.getNanos("max.block.ms"), this::failOpen);
+    firstContactNanos = loop.getActiveNanos();
+    EventLoop.Timer timer =
+        loop.schedule(config.getNanos("max.block.ms"), () -> failOpen("max.block.ms"));
+    EventLoop.Timer quorumTimer =
+        loop.scheduleRepeating(ProducerSession.TICK_NANOS, this::checkQuorum);
     opened.whenComplete(
         (unused, failure) -> {
           timer.cancel();
+          quorumTimer.cancel();
           if (failure != null && session != null) {
             session.stopSession();
           } else if (failure != null) {
@@ -73,12 +81,24 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
         });
   }
 
-  private void failOpen() {
+  private void checkQuorum() {
+    long nowNanos = loop.getActiveNanos();
+    if (session == null && cluster.getLastConnectionError() == null) {
+      firstContactNanos = nowNanos;
+    } else if (nowNanos - firstContactNanos >= config.getNanos("quorum.timeout.ms")
+        && (session == null || !session.hasAllQuorums())) {
+      failOpen("quorum.timeout.ms");
+    }
+  }
+
+  private void failOpen(String timeoutProperty) {
     String error = cluster.getLastConnectionError();
     String suffix =
-        " within max.block.ms=%d%s"
+        " within %s=%d%s"
             .formatted(
-                config.getLong("max.block.ms"), error == null ? "" : "; last error: " + error);
+                timeoutProperty,
+                config.getLong(timeoutProperty),
+                error == null ? "" : "; last error: " + error);
     ClusterDescription description = cluster.getDescription();
     if (description != null
         && IntStream.range(0, description.shardCount())

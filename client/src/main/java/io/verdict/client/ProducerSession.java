@@ -12,6 +12,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.AbortReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** A producer's life cycle and event dispatch. Confined to the event loop. */
 final class ProducerSession implements ClusterView.Listener {
@@ -100,6 +101,12 @@ final class ProducerSession implements ClusterView.Listener {
       }
     }
     advanceClose();
+  }
+
+  boolean hasAllQuorums() {
+    return IntStream.range(0, shardCount)
+        .map(GroupIds::getShardGroupId)
+        .allMatch(cluster::hasQuorum);
   }
 
   /** Releases the timers and connections. */

@@ -254,6 +254,11 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       }
       if (missing != null) {
         failWrite(transaction, Unknown.Reason.REJECTED, missing);
+      } else if (hasDeletedParticipant(transaction)) {
+        failWrite(
+            transaction,
+            Unknown.Reason.REJECTED,
+            "A topic with flushed records of the transaction was deleted");
       } else if (!epochKeeper.isCurrentEpoch(transaction.id)) {
         abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
       } else {
@@ -263,6 +268,16 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
         }
       }
     }
+  }
+
+  /** Metadata that shows a recreated topic also shows that its predecessor is deleted. */
+  private boolean hasDeletedParticipant(Transaction transaction) {
+    for (int groupId : transaction.progress.getParticipantGroupIds()) {
+      if (view.getMetadata().isPartitionDeleted(groupId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean shouldAwaitMetadata(Flush flush, String missing, long nowNanos) {

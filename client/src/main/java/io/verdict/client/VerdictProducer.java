@@ -92,7 +92,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * @param properties a map or {@link java.util.Properties} with Kafka's property names; {@code
    *     bootstrap.servers} is required
    * @throws IllegalArgumentException if a property is unknown or invalid
-   * @throws VerdictException if the producer is not open within {@code max.block.ms}
+   * @throws VerdictException if the producer is not open within {@code max.block.ms}, or the
+   *     cluster shows no quorum within {@code quorum.timeout.ms}
    */
   public static <K, V> VerdictProducer<K, V> open(
       Map<?, ?> properties, Serializer<K> keySerializer, Serializer<V> valueSerializer) {
@@ -142,10 +143,12 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    *       committed. Call again with the same key, or resolve the handle.
    * </ul>
    *
-   * @throws IllegalArgumentException if {@code idempotencyKey} is not 1 to 255 bytes of UTF-8. No
-   *     call can have committed such a key
+   * @throws IllegalArgumentException if {@code idempotencyKey} is not 1 to 255 bytes of UTF-8, or
+   *     if {@code records} is empty. To commit a key without records, commit an empty {@link
+   *     #beginTransaction(String)}
    */
   public Outcome commitRecords(String idempotencyKey, List<ProducerRecord<K, V>> records) {
+    checkArguments(idempotencyKey, records);
     Unknown refusal = findRefusal(idempotencyKey);
     return refusal != null ? refusal : awaitOutcome(startKeyedCommit(idempotencyKey, records));
   }
@@ -153,6 +156,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   /** The asynchronous form of {@link #commitRecords}. A refusal is an already completed future. */
   public CompletableFuture<Outcome> commitRecordsAsync(
       String idempotencyKey, List<ProducerRecord<K, V>> records) {
+    checkArguments(idempotencyKey, records);
     Unknown refusal = findRefusal(idempotencyKey);
     return refusal != null
         ? CompletableFuture.completedFuture(refusal)
@@ -370,9 +374,18 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     return result;
   }
 
-  /** Validates {@code key}, and refuses before any record is serialized. */
-  private @Nullable Unknown findRefusal(String key) {
+  /** A call without records would use up its key, and the real order would then write nothing. */
+  private static void checkArguments(String key, List<?> records) {
     Limits.checkKey("idempotencyKey", key);
+    if (records.isEmpty()) {
+      throw new IllegalArgumentException(
+          "records is empty; to commit only idempotencyKey, commit an empty"
+              + " beginTransaction(idempotencyKey)");
+    }
+  }
+
+  /** Refuses before any record is serialized. */
+  private @Nullable Unknown findRefusal(String key) {
     RefusedException refusal = registry.findRefusal(key);
     return refusal == null
         ? null

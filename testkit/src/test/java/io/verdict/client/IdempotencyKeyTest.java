@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage;
@@ -73,6 +74,20 @@ class IdempotencyKeyTest extends SimulatedClientFixture {
     Committed committed = (Committed) awaitResult(call);
     assertThat(committed.attemptCount()).isEqualTo(2);
     assertThat(committed.positions()).containsExactly(new RecordPosition("orders", 0, 1));
+  }
+
+  @Test
+  void rejectsACallWithoutRecordsAndLeavesItsKeyUnused() {
+    VerdictProducer<String, String> producer = openProducer(Map.of());
+
+    assertThatThrownBy(() -> producer.commitRecords(KEY, List.of()))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> producer.commitRecordsAsync(KEY, List.of()))
+        .hasMessageStartingWith("records is empty");
+
+    assertThat(((Committed) commitKey(producer, "a")).duplicate()).isFalse();
+    assertThat(awaitResult(producer.commitTransactionAsync(producer.beginTransaction("claimed"))))
+        .isInstanceOf(Committed.class);
   }
 
   @Test

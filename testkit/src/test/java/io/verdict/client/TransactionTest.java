@@ -279,6 +279,41 @@ class TransactionTest extends SimulatedClientFixture {
         .hasMessageContaining("UNKNOWN_TOPIC");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortsAfterTheRecreationOfAFlushedTopic(boolean sendsAnotherRecord) {
+    Transaction transaction = beginWithValue(producer, "first");
+    awaitResult(producer.flushTransactionAsync(transaction));
+    cluster.deleteTopic("orders");
+    cluster.createTopic("orders");
+    runForMillis(200);
+    if (sendsAnotherRecord) {
+      producer.sendRecord(transaction, createRecord(0, "second"));
+    }
+
+    Aborted aborted = (Aborted) awaitResult(producer.commitTransactionAsync(transaction));
+
+    assertThat(aborted.detail()).contains("was deleted");
+    assertThat(cluster.getRequests(CommitTransaction.class)).isEmpty();
+  }
+
+  @Test
+  void failsToOpenAfterTheQuorumTimeoutOnlyWithoutAQuorum() {
+    Map<String, Integer> timeout = Map.of("quorum.timeout.ms", 1_000);
+    cluster.holdFilter = message -> message instanceof CoordinatorMessage;
+    CompletableFuture<?> slowOpen = openProducerAsync(timeout);
+    runForMillis(3_000);
+    cluster.deliverHeldRequests();
+    awaitResult(slowOpen);
+
+    cluster.hasQuorum = false;
+    CompletableFuture<?> refusedOpen = openProducerAsync(timeout);
+    runForMillis(1_200);
+
+    assertThatThrownBy(() -> refusedOpen.getNow(null))
+        .hasMessageContaining("no quorum within quorum.timeout.ms=1000");
+  }
+
   @Test
   void survivesCallbacksThatThrowAndCancelledFutures() {
     producer

@@ -48,5 +48,10 @@ public interface ClusterMetadata {
   /** Returns the next partition group id. A lower id without a partition was deleted. */
   int getNextGroupId();
 
+  /** Returns whether a partition is known to be deleted, as opposed to not yet known. */
+  default boolean isPartitionDeleted(int groupId) {
+    return groupId < getNextGroupId() && getPartition(groupId) == null;
+  }
+
   AccessMetadata getAccess();
 }

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.AbortReason;
@@ -43,6 +44,7 @@ final class TransactionManager {
   private final RelayAdvisor relayAdvisor;
   private final Authorizer authorizer;
   private final Clock clock;
+  private final ClusterMetadata metadata;
   private final LoopMetrics metrics;
   private final int maxPendingRequests;
   private final Map<TransactionId, PendingDecision> pendingDecisions = new HashMap<>();
@@ -109,6 +111,7 @@ final class TransactionManager {
     this.relayAdvisor = new RelayAdvisor(context, state.getShard(), config);
     this.authorizer = context.authorizer();
     this.clock = context.loop();
+    this.metadata = context.cluster().getMetadata();
     this.metrics = context.metrics();
     this.maxPendingRequests = config.maxPendingRequests();
   }
@@ -366,6 +369,8 @@ final class TransactionManager {
       appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
     } else if (keyRecord != null) {
       appendAbort(pending, AbortReason.KEY_CLOSED, null);
+    } else if (hasDeletedParticipant(pending)) {
+      appendAbort(pending, AbortReason.WRITE_FAILED, null);
     } else {
       LongConsumer onCommit = index -> completeDecision(pending, new Decision(null, null, index));
       if (key == null) {
@@ -374,6 +379,18 @@ final class TransactionManager {
         keys.appendCommit(id, key, onCommit);
       }
     }
+  }
+
+  /** A Kafka producer names no participants, but each of its partitions has inquired. */
+  private boolean hasDeletedParticipant(PendingDecision pending) {
+    for (int groupId : pending.participantGroupIds) {
+      if (metadata.isPartitionDeleted(groupId)) {
+        return true;
+      }
+    }
+    return pending.participantGroupIds.length == 0
+        && inquirers.getOrDefault(pending.request.id(), Set.of()).stream()
+            .anyMatch(partition -> metadata.isPartitionDeleted(partition.inquiringGroupId()));
   }
 
   private void appendAbort(
