@@ -94,7 +94,9 @@ class ArchitectureTest {
         .that(
             SERVICES
                 .or(REPLICATION)
-                .or(resideInAnyPackage("..protocol.cluster..", "..testkit.simulator..")))
+                .or(
+                    resideInAnyPackage(
+                        "..protocol.cluster..", "..protocol.routing..", "..testkit.simulator..")))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

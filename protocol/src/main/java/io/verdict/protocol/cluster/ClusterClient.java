@@ -24,6 +24,7 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.routing.LinkRouter;
 import io.verdict.protocol.timing.Timing;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +69,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private final Role role;
   private final MetadataImage metadata = new MetadataImage();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+  private final LinkRouter router;
   private final ConnectionPool pool;
   private final Bootstrapper bootstrapper;
   private final ControllerSubscriptions subscriptions;
@@ -93,7 +95,11 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       EventLoop loop, List<Address> bootstrapAddresses, ConnectionHandler handler, Role role) {
     this.loop = loop;
     this.role = role;
-    pool = new ConnectionPool(loop, handler, new PoolOwner(), role == Role.NODE);
+    router = new LinkRouter(loop, this);
+    if (role != Role.PRODUCER) {
+      router.startMonitoring();
+    }
+    pool = new ConnectionPool(loop, router, handler, new PoolOwner(), role == Role.NODE);
     subscriptions = new ControllerSubscriptions(loop, pool, metadata, role == Role.PRODUCER);
     adminRequests = new PendingAdminRequests(loop, this);
     bootstrapper =
@@ -213,6 +219,15 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     return electedLeaders[shardGroupId].diskFull;
   }
 
+  @Override
+  public List<Integer> getRelayedNodeIds() {
+    return router.getRelayedNodeIds();
+  }
+
+  public LinkRouter getRouter() {
+    return router;
+  }
+
   /** Returns the address and cause of the latest connection failure, for error messages. */
   public @Nullable String getLastConnectionError() {
     return lastConnectionError;
@@ -225,6 +240,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.clear();
     bootstrapper.cancelAttempts();
     pool.close();
+    router.close();
     adminRequests.close();
   }
 

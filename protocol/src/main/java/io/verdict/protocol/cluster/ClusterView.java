@@ -3,11 +3,11 @@ package io.verdict.protocol.cluster;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.routing.LinkRouter;
 import io.verdict.protocol.timing.Timing;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +16,10 @@ import org.jspecify.annotations.Nullable;
  * loop of a node. Delivery is at most once: senders resend when {@link Listener#onRouteChange} is
  * called, and on a slow timer.
  */
-public interface ClusterView {
-  /** Returns null until a bootstrap server has answered. */
-  @Nullable ClusterDescription getDescription();
-
-  ClusterMetadata getMetadata();
+public interface ClusterView extends LinkRouter.Topology {
 
   /** Returns a node's configured timing. A client's follows the metadata, so it can change. */
+  @Override
   Timing getTiming();
 
   /** Returns the last known leader of any kind of group, or {@code NodeIdentity.NO_NODE}. */
@@ -47,6 +44,7 @@ public interface ClusterView {
    * needed. Returns null while the address is unknown or a reconnect is being delayed, and for a
    * client until the handshake has shown the expected cluster and node.
    */
+  @Override
   @Nullable Connection getConnection(int nodeId, int groupId);
 
   /** Sends {@code message} to the group's leader. Returns false if it was certainly not sent. */
@@ -80,6 +78,11 @@ public interface ClusterView {
       boolean validateOnly,
       long timeoutNanos,
       Consumer<AdminResponse> callback);
+
+  /** Returns the nodes that this loop reaches only through a third node, in ascending order. */
+  default List<Integer> getRelayedNodeIds() {
+    return List.of();
+  }
 
   void addListener(Listener listener);
 

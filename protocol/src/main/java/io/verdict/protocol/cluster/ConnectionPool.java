@@ -13,6 +13,7 @@ import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.routing.LinkRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ final class ConnectionPool {
   }
 
   private final EventLoop loop;
+  private final LinkRouter router;
   private final ConnectionHandler handler;
   private final Owner owner;
   private final boolean isNode;
@@ -60,8 +62,10 @@ final class ConnectionPool {
 
   private boolean closed;
 
-  ConnectionPool(EventLoop loop, ConnectionHandler handler, Owner owner, boolean isNode) {
+  ConnectionPool(
+      EventLoop loop, LinkRouter router, ConnectionHandler handler, Owner owner, boolean isNode) {
     this.loop = loop;
+    this.router = router;
     this.handler = handler;
     this.owner = owner;
     this.isNode = isNode;
@@ -170,7 +174,7 @@ final class ConnectionPool {
       if (address != null && connection == null && !retired) {
         failure = null;
         waitStartNanos = loop.getActiveNanos();
-        connection = loop.connect(address, routingGroupId, this);
+        connection = router.connect(nodeId, address, routingGroupId, this);
       }
     }
 

@@ -21,6 +21,8 @@ public final class MessageCodec {
               BrokerMessage.class,
               5,
               AuditMessage.class,
+              9,
+              TunnelMessage.class,
               15,
               FaultMessage.class));
 

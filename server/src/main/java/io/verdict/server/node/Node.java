@@ -2,9 +2,12 @@ package io.verdict.server.node;
 
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.routing.TunnelAcceptor;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.BrokerNode;
 import io.verdict.server.controller.BrokerRegistration;
@@ -182,6 +185,15 @@ public final class Node {
             });
   }
 
+  private static void acceptTunnels(LoopContext context, ClusterClient cluster) {
+    MessageDispatcher dispatcher = context.dispatcher();
+    Peer localEnd =
+        new Peer(context.identity(), Peer.ANONYMOUS, context.loopIndex(), context.loopCount());
+    TunnelAcceptor acceptor = cluster.getRouter().createAcceptor(localEnd, dispatcher);
+    dispatcher.register(TunnelMessage.class, acceptor::handleMessage);
+    dispatcher.addCloseListener((connection, reason) -> acceptor.handleClose(connection));
+  }
+
   private NodeLoop createComponents(int loopIndex, Founding founding) {
     EventLoop loop = loops.get(loopIndex);
     NodeIdentity identity = directory.getNodeIdentity();
@@ -205,6 +217,7 @@ public final class Node {
             authorizer,
             new LoopMetrics());
     DiscoveryHandler.register(context);
+    acceptTunnels(context, cluster);
     new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos())
         .registerHandlers();
     Witness witness =

@@ -59,6 +59,9 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.message.NodeMessage.RecoveryReport;
+import io.verdict.protocol.message.TunnelMessage.CloseTunnel;
+import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
+import io.verdict.protocol.message.TunnelMessage.TunnelData;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -96,6 +99,8 @@ public final class MessageGuard {
     allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.
     allowAuthenticated(RefreshProducer.class);
+    // The tunnel's target authorizes each message in it.
+    allowAuthenticated(OpenTunnel.class, TunnelData.class, CloseTunnel.class);
     addTransactionRules();
     addKeyRules();
     addAuditRules();

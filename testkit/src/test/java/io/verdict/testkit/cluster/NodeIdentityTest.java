@@ -287,6 +287,7 @@ class NodeIdentityTest {
     SimulatedNode node = scenario.cluster.controllers.get(4);
     long directoryId = node.getDirectoryId();
     scenario.runFor(Duration.ofSeconds(1));
+    scenario.disableRouting();
     scenario.network.partitionHosts(
         List.of("node4"), List.of("node0", "node2", "node3", "node5", "node6", "node7"));
     SimulatedNode.Backup backup = node.createBackup();

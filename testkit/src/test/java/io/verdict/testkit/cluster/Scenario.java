@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.FinalOutcome;
+import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.history.Event;
@@ -104,6 +105,13 @@ final class Scenario {
   CompletableFuture<FinalOutcome> resolveHandle(CheckoutAttempt attempt) {
     return new Resolver(context, cluster, "resolver")
         .admin.resolveOutcomeAsync(requireNonNull(attempt.getHandle()));
+  }
+
+  /** Keeps the traffic of blocked links from taking a third node. It replaces the interceptor. */
+  void disableRouting() {
+    network.setInterceptor(
+        (source, target, message) ->
+            message instanceof OpenTunnel ? SimulatedNetwork.Interceptor.DROP : 0);
   }
 
   void deposeLeaders() {

@@ -1,0 +1,190 @@
+package io.verdict.protocol.routing;
+
+import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.ControllerMessage.Pong;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.TunnelMessage;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to one node that take the same route, and whether that route answers. */
+final class NetworkPath {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final ConnectionHandler PROBE_HANDLER = (connection, message) -> {};
+
+  /** Opens a connection along the path. */
+  @FunctionalInterface
+  interface Connector {
+    Connection connect(int groupId, ConnectionHandler handler);
+  }
+
+  private final Clock clock;
+  private final TunnelTable tunnels;
+  private final Connector connector;
+  private final List<Channel> channels = new ArrayList<>();
+
+  /** A connection that only tests the path. It is in {@link #channels} too. */
+  private @Nullable Channel probe;
+
+  private int testedGroupId;
+  private long responseNanos;
+  private long waitStartNanos = NEVER;
+  private long responsiveSinceNanos = NEVER;
+  private boolean isOverdue;
+
+  NetworkPath(Clock clock, TunnelTable tunnels, Connector connector) {
+    this.clock = clock;
+    this.tunnels = tunnels;
+    this.connector = connector;
+  }
+
+  Connection connect(int groupId, ConnectionHandler handler) {
+    return openChannel(groupId, handler).connection;
+  }
+
+  private Channel openChannel(int groupId, ConnectionHandler handler) {
+    if (findOpenChannel() == null) {
+      awaitResponse(groupId);
+    }
+    Channel channel = new Channel(groupId, handler);
+    channels.add(channel);
+    return channel;
+  }
+
+  /** Returns whether the last {@link #checkResponse} found a ping or a handshake timed out. */
+  boolean isOverdue() {
+    return isOverdue;
+  }
+
+  /** Returns whether the path has answered, and in time, for {@code durationNanos} at least. */
+  boolean isResponsiveFor(long durationNanos) {
+    return clock.getActiveNanos() - responsiveSinceNanos >= durationNanos;
+  }
+
+  /** Returns a group of the remote event loop from which a response was last expected. */
+  int getTestedGroupId() {
+    return testedGroupId;
+  }
+
+  /** Returns a connection that can carry a tunnel, or null. */
+  @Nullable Connection findCarrier() {
+    Channel channel = findOpenChannel();
+    return channel != null
+            && probe == null
+            && !isOverdue
+            && channel.connection.supportsVersion(Versions.V2)
+        ? channel.connection
+        : null;
+  }
+
+  /** Counts any received bytes as a response. That is valid unless the node sends unasked. */
+  void recordTraffic() {
+    for (Channel channel : channels) {
+      if (channel.connection.isOpen() && channel.connection.getLastReceiveNanos() > responseNanos) {
+        recordResponse();
+      }
+    }
+  }
+
+  void checkResponse(long pingIntervalNanos, long timeoutNanos) {
+    long nowNanos = clock.getActiveNanos();
+    if (nowNanos - waitStartNanos >= timeoutNanos) {
+      isOverdue = true;
+      responsiveSinceNanos = NEVER;
+    } else if (waitStartNanos == NEVER && nowNanos - responseNanos >= pingIntervalNanos) {
+      Channel channel = findOpenChannel();
+      if (channel != null) {
+        awaitResponse(channel.groupId);
+        channel.connection.send(new Ping());
+      }
+    }
+  }
+
+  void openProbe(int groupId) {
+    if (probe == null) {
+      probe = openChannel(groupId, PROBE_HANDLER);
+    }
+  }
+
+  void closeProbe() {
+    if (probe != null) {
+      probe.connection.close();
+    }
+  }
+
+  void closeConnections() {
+    List.copyOf(channels).forEach(channel -> channel.connection.close());
+  }
+
+  private @Nullable Channel findOpenChannel() {
+    for (Channel channel : channels) {
+      if (channel.connection.isOpen()) {
+        return channel;
+      }
+    }
+    return null;
+  }
+
+  private void awaitResponse(int groupId) {
+    if (waitStartNanos == NEVER) {
+      waitStartNanos = clock.getActiveNanos();
+      testedGroupId = groupId;
+    }
+  }
+
+  private void recordResponse() {
+    responseNanos = clock.getActiveNanos();
+    responsiveSinceNanos = Math.min(responsiveSinceNanos, responseNanos);
+    waitStartNanos = NEVER;
+    isOverdue = false;
+  }
+
+  /** Observes the events of one connection, and takes out those of the tunnels that it carries. */
+  private final class Channel implements ConnectionHandler {
+    final int groupId;
+    final ConnectionHandler handler;
+    final Connection connection;
+
+    Channel(int groupId, ConnectionHandler handler) {
+      this.groupId = groupId;
+      this.handler = handler;
+      connection = connector.connect(groupId, this);
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      recordResponse();
+      handler.onOpen(opened);
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      if (message instanceof TunnelMessage tunnelMessage) {
+        tunnels.handleMessage(source, tunnelMessage);
+        return;
+      }
+      if (message instanceof Pong) {
+        recordResponse();
+      }
+      handler.onMessage(source, message);
+    }
+
+    @Override
+    public void onClose(Connection closed, CloseReason reason, String detail) {
+      channels.remove(this);
+      if (equals(probe)) {
+        probe = null;
+      }
+      if (reason == CloseReason.REJECTED) {
+        recordResponse(); // A tunnel must not bypass the node's refusal.
+      }
+      tunnels.closeTunnels(closed);
+      handler.onClose(closed, reason, detail);
+    }
+  }
+}

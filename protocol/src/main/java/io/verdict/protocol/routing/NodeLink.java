@@ -1,0 +1,140 @@
+package io.verdict.protocol.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.RoutingTiming;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the path to one node. The direct link counts as failed only while the node answers
+ * through a relay, so a paused or dead node changes no route.
+ */
+final class NodeLink {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
+
+  /** The relays that are tried without a backoff between them. */
+  private static final int IMMEDIATE_RELAY_COUNT = 3;
+
+  private final EventLoop loop;
+  private final TunnelTable tunnels;
+  private final int nodeId;
+  private final Supplier<@Nullable Connection> carrierSelector;
+  private final NetworkPath directPath;
+  private Address address;
+  private @Nullable Detour detour;
+
+  /** Whether new connections take {@link #detour}. */
+  private boolean isFailed;
+
+  private int relayAttemptCount;
+  private long relayAttemptNanos;
+
+  private record Detour(int relayId, NetworkPath path) {}
+
+  NodeLink(
+      EventLoop loop,
+      TunnelTable tunnels,
+      int nodeId,
+      Address address,
+      Supplier<@Nullable Connection> carrierSelector) {
+    this.loop = loop;
+    this.tunnels = tunnels;
+    this.nodeId = nodeId;
+    this.address = address;
+    this.carrierSelector = carrierSelector;
+    directPath =
+        new NetworkPath(
+            loop, tunnels, (groupId, handler) -> loop.connect(this.address, groupId, handler));
+  }
+
+  Connection connect(Address currentAddress, int groupId, ConnectionHandler handler) {
+    address = currentAddress;
+    return (isFailed ? requireNonNull(detour).path : directPath).connect(groupId, handler);
+  }
+
+  boolean isFailed() {
+    return isFailed;
+  }
+
+  NetworkPath getDirectPath() {
+    return directPath;
+  }
+
+  /** {@code isNodeExpected} is false for a node that is known to be down. */
+  void checkPaths(RoutingTiming timing, long pingIntervalNanos, boolean isNodeExpected) {
+    directPath.checkResponse(pingIntervalNanos, timing.getResponseTimeoutNanos(1));
+    if (detour != null) {
+      checkDetour(detour, timing);
+    }
+    if (!directPath.isOverdue()) {
+      relayAttemptCount = 0;
+    } else if (detour == null && isNodeExpected && isRelayAttemptDue(timing)) {
+      openDetour();
+    }
+  }
+
+  private boolean isRelayAttemptDue(RoutingTiming timing) {
+    return relayAttemptCount < IMMEDIATE_RELAY_COUNT
+        || loop.getActiveNanos() - relayAttemptNanos >= timing.getRelayBackoffNanos();
+  }
+
+  private void openDetour() {
+    Connection carrier = carrierSelector.get();
+    if (carrier == null) {
+      return;
+    }
+    NetworkPath.Connector connector =
+        (groupId, handler) -> {
+          Tunnel tunnel = tunnels.createTunnel(carrier, handler);
+          carrier.send(new OpenTunnel(tunnel.getId(), nodeId, groupId));
+          if (!carrier.isOpen()) {
+            tunnels.closeTunnels(carrier);
+          }
+          return tunnel;
+        };
+    int relayId = requireNonNull(carrier.getPeer().node()).nodeId();
+    detour = new Detour(relayId, new NetworkPath(loop, tunnels, connector));
+    // It tests the same event loop, which may be all that has stalled.
+    detour.path.openProbe(directPath.getTestedGroupId());
+    relayAttemptCount++;
+  }
+
+  private void checkDetour(Detour current, RoutingTiming timing) {
+    current.path.recordTraffic();
+    current.path.checkResponse(timing.getPingIntervalNanos(), timing.getResponseTimeoutNanos(2));
+    if (current.path.isOverdue()
+        || directPath.isResponsiveFor(isFailed ? timing.getRecoveryNanos() : 0)) {
+      if (isFailed) {
+        LOG.info("Node {} is no longer reached through node {}", nodeId, current.relayId);
+      }
+      closeDetour();
+      return;
+    }
+    current.path.openProbe(directPath.getTestedGroupId());
+    if (!isFailed && current.path.isResponsiveFor(timing.getConfirmationNanos())) {
+      LOG.warn("The link to node {} has failed; routing through node {}", nodeId, current.relayId);
+      isFailed = true;
+      directPath.closeConnections();
+    } else if (current.path.isResponsiveFor(0)) {
+      directPath.openProbe(directPath.getTestedGroupId());
+    }
+  }
+
+  void closeDetour() {
+    if (detour != null) {
+      detour.path.closeConnections();
+    }
+    detour = null;
+    isFailed = false;
+    relayAttemptNanos = loop.getActiveNanos();
+    directPath.closeProbe();
+  }
+}
