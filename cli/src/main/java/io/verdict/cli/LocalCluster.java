@@ -13,6 +13,7 @@ import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.Setting;
 import io.verdict.server.node.Settings;
+import io.verdict.server.runtime.DirectoryNames;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.management.ManagementFactory;
@@ -110,6 +111,7 @@ record LocalCluster(List<LocalNode> nodes) {
         Properties settings = createSettings(layout, nodeId, firstHttpPort);
         // Invalid settings must not leave a directory that no later command can read.
         NodeConfig.parseSettings(new Settings(Maps.fromProperties(settings), Map.of()));
+        DirectoryNames.checkNewNames(nodeDirectory);
         Files.createDirectories(nodeDirectory);
         try (Writer writer =
             Files.newBufferedWriter(nodeDirectory.resolve(LocalNode.CONFIG_FILE))) {

@@ -11,6 +11,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.PastedText;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
@@ -63,6 +64,7 @@ final class TransactionCommand {
               paramLabel = "KEY",
               description = "An idempotency key: commit at most once, and answer for the key.")
           @Nullable String key,
+      @Mixin KeyOptions keyOptions,
       @Option(
               names = "--transactional-id",
               paramLabel = "ID",
@@ -75,6 +77,7 @@ final class TransactionCommand {
         recordArguments.stream().map(TransactionCommand::parseRecord).toList();
     if (key != null) {
       checkKey("--key", key);
+      keyOptions.checkDelimiters(key);
     }
     Map<String, String> properties = client.readProperties();
     properties.putIfAbsent("quorum.timeout.ms", QUORUM_TIMEOUT_MILLIS);
@@ -116,11 +119,12 @@ final class TransactionCommand {
       @Parameters(paramLabel = "HANDLE", arity = "0..1") @Nullable String handleText,
       @Option(names = "--key", paramLabel = "KEY", description = "A key, instead of HANDLE.")
           @Nullable String key,
+      @Mixin KeyOptions keyOptions,
       @Mixin ClientOptions client,
       @Mixin OutputOptions output)
       throws IOException {
     if (handleText != null && key == null) {
-      Handle handle = Handle.parse(handleText);
+      Handle handle = Handle.parse(PastedText.stripDelimiters(handleText));
       try (VerdictAdmin admin = client.openAdmin()) {
         return OutcomeReport.describeOutcome(admin.resolveOutcome(handle))
             .addField("key", handle instanceof KeyHandle keyHandle ? keyHandle.key() : null)
@@ -130,6 +134,7 @@ final class TransactionCommand {
     if (key != null && handleText == null) {
       checkKey("--key", key);
       try (VerdictAdmin admin = client.openAdmin()) {
+        keyOptions.checkUnambiguous(key, admin);
         return OutcomeReport.describeKey(admin.resolveKey(key)).printReport(output);
       }
     }
@@ -144,7 +149,7 @@ final class TransactionCommand {
       @Mixin ClientOptions client,
       @Mixin OutputOptions output)
       throws IOException {
-    Handle handle = Handle.parse(handleText);
+    Handle handle = Handle.parse(PastedText.stripDelimiters(handleText));
     try (VerdictAdmin admin = client.openAdmin()) {
       if (handle instanceof KeyHandle keyHandle) {
         handle.checkCluster(admin.describeCluster().clusterId());
@@ -159,11 +164,13 @@ final class TransactionCommand {
   int lookupKey(
       @Option(names = "--key", paramLabel = "KEY", required = true, description = "The key.")
           String key,
+      @Mixin KeyOptions keyOptions,
       @Mixin ClientOptions client,
       @Mixin OutputOptions output)
       throws IOException {
     checkKey("--key", key);
     try (VerdictAdmin admin = client.openAdmin()) {
+      keyOptions.checkUnambiguous(key, admin);
       return OutcomeReport.describeKey(admin.lookupKey(key)).printReport(output);
     }
   }

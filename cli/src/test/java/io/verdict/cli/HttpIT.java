@@ -113,6 +113,35 @@ class HttpIT {
   }
 
   @Test
+  void answersForPastedTextOrNamesItsAmbiguity() throws Exception {
+    String key = "txn2027-550e8400-e29b-41d4-a716-446655440000";
+    String handle = ((Committed) producer.commitRecords(key, ORDER)).handle().toString();
+    for (String query : List.of(key, key + " ", "“" + key + "”", "\"" + handle + "\",")) {
+      assertThat(broker.findOutcome(query).getField("outcome")).as(query).isEqualTo("COMMITTED");
+    }
+    for (String query : List.of(handle.substring(1), "T" + handle.substring(1), handle + "A")) {
+      assertThat(broker.findOutcome(query).getField("message")).contains("damaged handle");
+      assertThat(cluster.runClientCommand("txn", "lookup", "--key", query).error())
+          .contains("resembles a handle");
+    }
+    assertThat(cluster.runClientCommand("txn", "status", "'" + handle + "'").exitCode()).isZero();
+    for (String command : List.of("lookup", "resolve")) {
+      assertThat(cluster.runClientCommand("txn", command, "--key", key + " ").error())
+          .contains("is another key than [" + key + "]");
+    }
+    assertThat(
+            cluster
+                .runClientCommand("txn", "commit", "--key", key + " ", "--record=orders::v")
+                .exitCode())
+        .isEqualTo(2);
+
+    assertThat(cluster.runClientCommand("txn", "resolve", "--exact", "--key", key + " ").output())
+        .contains("CLOSED");
+    assertThat(broker.findOutcome(key + " ").getField("message"))
+        .isEqualTo("Two keys match: [%s] is COMMITTED, and [%s ] is CLOSED", key, key);
+  }
+
+  @Test
   void rejectsInvalidAndCrossSiteRequestsWithoutEffect() throws Exception {
     String body = "{\"key\": \"intact\"}";
     assertThat(controller.getPath("/v1/resolve?key=intact").statusCode()).isEqualTo(405);

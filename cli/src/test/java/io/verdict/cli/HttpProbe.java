@@ -46,6 +46,10 @@ record HttpProbe(HttpClient client, String url, List<String> headers) {
     return getPath("/v1/lookup?key=" + URLEncoder.encode(key, StandardCharsets.UTF_8));
   }
 
+  Reply findOutcome(String query) throws Exception {
+    return getPath("/v1/search?query=" + URLEncoder.encode(query, StandardCharsets.UTF_8));
+  }
+
   Reply resolveOutcome(String field, Object value) throws Exception {
     return postResolve(
         "application/json", new ObjectMapper().writeValueAsString(Map.of(field, value.toString())));

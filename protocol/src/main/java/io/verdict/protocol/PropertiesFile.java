@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class PropertiesFile {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  private static final Pattern QUOTES_OR_COMMENT = Pattern.compile("^([\"']).*\\1$|\\s#");
+  private static final Pattern QUOTES_OR_COMMENT =
+      Pattern.compile("^[\"'`„‚\\p{Pi}\\p{Pf}]|[\\p{Pi}\\p{Pf}]$|\\s(#|//)");
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{[A-Za-z_][^}]*}");
   private static final Pattern SECRET_KEY = Pattern.compile("password|secret|jaas");
 
   private PropertiesFile() {}
@@ -25,7 +27,7 @@ public final class PropertiesFile {
    * Returns the entries of a UTF-8 file in order, with lower-case keys and stripped values.
    *
    * @throws IllegalArgumentException if the file is not UTF-8, gives one key two values, or has a
-   *     quoted value or a comment after a value
+   *     quoted value, a variable or a comment after a value
    */
   public static Map<String, String> readEntries(Path file) throws IOException {
     String text;
@@ -55,7 +57,16 @@ public final class PropertiesFile {
 
   /** The format keeps both in the value, which would silently name another directory or rack. */
   private static void checkUnambiguous(Path file, String name, String value) {
-    if (QUOTES_OR_COMMENT.matcher(value).find() && !SECRET_KEY.matcher(name).find()) {
+    if (SECRET_KEY.matcher(name).find()) {
+      return;
+    }
+    // A mapping rule may refer to a named group of its regular expression.
+    if (VARIABLE.matcher(value).find() && !name.endsWith(".rules")) {
+      throw new IllegalArgumentException(
+          "%s has a variable in the value of '%s'; the format does not expand variables"
+              .formatted(file, name));
+    }
+    if (QUOTES_OR_COMMENT.matcher(value).find()) {
       throw new IllegalArgumentException(
           "%s has quotes around or a comment after the value of '%s'; the format supports neither"
               .formatted(file, name));

@@ -15,8 +15,19 @@ class PropertiesFileTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"/data\"", "'/data'", "/data # SSD", "/data\t#SSD"})
-  void rejectsQuotesAndCommentsExceptInSecrets(String value) throws IOException {
+  @ValueSource(
+      strings = {
+        "\"/data\"",
+        "'/data'",
+        "/data # SSD",
+        "/data\t#SSD",
+        "“data”",
+        "„data“",
+        "\"data",
+        "/data // SSD",
+        "${DATA_DIR}/v"
+      })
+  void rejectsQuotesVariablesAndCommentsExceptInSecrets(String value) throws IOException {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readEntries("data.dir=" + value))
         .withMessageContaining("'data.dir'");

@@ -6,6 +6,7 @@ import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.wal.NodeStorage;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -42,6 +43,10 @@ public final class ObservedNode {
       throw HttpError.createUnavailable("The node is waiting for its startup check");
     }
     return servingLoops.join();
+  }
+
+  UUID getClusterId() {
+    return getLoops().get(0).context().identity().clusterId();
   }
 
   NodeStorage getStorage() {

@@ -58,6 +58,10 @@ final class Router {
     return switch (request.getPath()) {
       case "/v1/status" -> toJson(outcomes.getStatus(principal, request.getParameter("handle")));
       case "/v1/lookup" -> toJson(outcomes.lookupKey(principal, request.getParameter("key")));
+      case "/v1/search" ->
+          toJson(
+              new OutcomeSearch(outcomes, node.getClusterId(), principal)
+                  .findOutcome(request.getParameter("query")));
       case "/v1/resolve" -> toJson(outcomes.resolveOutcome(principal, request));
       case "/v1/cluster" ->
           toJson(authorizeDescribe(principal).thenCompose(unused -> overview.getReport()));

@@ -36,6 +36,7 @@ public final class FileDisk implements Disk, Closeable {
 
   /** Opens {@code directory}, and creates it durably if it is absent. */
   public static FileDisk open(Path directory) throws IOException {
+    DirectoryNames.checkNewNames(directory);
     createDurableDirectory(directory.toAbsolutePath());
     Path root = directory.toRealPath();
     if (!OPEN_ROOTS.add(root)) {

@@ -3,7 +3,6 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 25000;
 const CHART_WINDOW_MS = 120000;
-const HANDLE_PREFIX = /^\s*(txn|key)[0-9]{1,4}-[\w-]{20}/;
 const OUTCOMES = {
   COMMITTED: ["good", "Committed. This is final."],
   ABORTED: ["bad", "This attempt was aborted, which is final. Another attempt may have committed its key."],
@@ -200,11 +199,10 @@ async function searchOutcome(event) {
   event.preventDefault();
   const searchNumber = ++searchCount;
   const query = getElement("query").value;
-  const path = HANDLE_PREFIX.test(query) ? "v1/status?handle=" : "v1/lookup?key=";
   getElement("result").replaceChildren(createElement("p", "muted", "Looking up…"));
   let content;
   try {
-    const { outcome, ...fields } = await fetchJson(path + encodeURIComponent(query));
+    const { outcome, ...fields } = await fetchJson(`v1/search?query=${encodeURIComponent(query)}`);
     const [style, explanation] = OUTCOMES[outcome];
     content = [
       createElement("p", "", createBadge(style, outcome), explanation),

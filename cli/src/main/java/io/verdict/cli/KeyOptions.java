@@ -1,0 +1,33 @@
+package io.verdict.cli;
+
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.PastedText;
+import picocli.CommandLine.Option;
+
+/** Refuses a {@code --key} that is probably not the key that its user means. */
+final class KeyOptions {
+  @Option(
+      names = "--exact",
+      description =
+          "Accept a key that starts or ends with whitespace, quotes or punctuation, has invisible"
+              + " characters, or resembles a handle.")
+  boolean exact;
+
+  void checkDelimiters(String key) {
+    String strippedKey = PastedText.stripDelimiters(key);
+    if (!exact && !strippedKey.equals(key)) {
+      throw new IllegalArgumentException(
+          "--key %s is another key than %s; correct it, or add --exact"
+              .formatted(PastedText.formatVisibly(key), PastedText.formatVisibly(strippedKey)));
+    }
+  }
+
+  void checkUnambiguous(String key, VerdictAdmin admin) {
+    checkDelimiters(key);
+    if (!exact && PastedText.resemblesHandle(key, admin.describeCluster().clusterId())) {
+      throw new IllegalArgumentException(
+          "--key resembles a handle; give a handle to `txn status` or `txn resolve` without --key,"
+              + " or add --exact");
+    }
+  }
+}
