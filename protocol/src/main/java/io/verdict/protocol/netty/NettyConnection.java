@@ -336,7 +336,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     long byteCount =
         closed
             ? 0
-            : Math.max(0, actualReadableBytes() + getUnsentBytes() - ClientLimits.UNCHARGED_BYTES);
+            : Math.max(
+                0,
+                RetainedBuffers.getChargedBytes(internalBuffer())
+                    + getUnsentBytes()
+                    - ClientLimits.UNCHARGED_BYTES);
     long byteDelta = byteCount - chargedBytes;
     chargedBytes = byteCount;
     if (byteDelta != 0 && !clientLimits.chargeBytes(byteDelta)) {
@@ -373,11 +377,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     sendBuffer = null;
     previousFlushBytes = frames.readableBytes();
     writeToSocket(frames);
-    if (frames.isReadable()) {
-      mayHaveQueuedBytes = true;
-      channel.writeAndFlush(frames, channel.voidPromise());
-    } else {
+    mayHaveQueuedBytes |= frames.isReadable();
+    if (!frames.isReadable()) {
       loop.sendBuffers.releaseBuffer(frames);
+    } else if (RetainedBuffers.isSparse(frames)) {
+      channel.writeAndFlush(RetainedBuffers.copyReadableBytes(frames), channel.voidPromise());
+      loop.sendBuffers.releaseBuffer(frames);
+    } else {
+      channel.writeAndFlush(frames, channel.voidPromise());
     }
     chargeBuffers();
     if (chargedBytes > 0 && getUnsentBytes() > 0) {

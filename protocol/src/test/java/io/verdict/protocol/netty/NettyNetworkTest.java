@@ -5,9 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.Message;
@@ -311,6 +315,44 @@ class NettyNetworkTest {
     assertThat(clientHandler.closeReasons.take()).isEqualTo(CloseReason.LOST);
     assertThat(acceptedBytes).isGreaterThanOrEqualTo(TransportRules.MAX_UNSENT_BYTES);
     assertThat(writableBytes).isBetween(1L, acceptedBytes / 2);
+  }
+
+  @Test
+  void retainsAtMostTwiceTheUnsentBytesOfSmallMessages() throws Exception {
+    List<ByteBuf> unsentBuffers = new ArrayList<>();
+    client.setChannelInterceptor(
+        (channel, remoteNode, loop) ->
+            channel
+                .pipeline()
+                .addFirst(
+                    new ChannelOutboundHandlerAdapter() {
+                      @Override
+                      public void write(
+                          ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+                        unsentBuffers.add((ByteBuf) bytes);
+                      }
+                    }));
+    Connection connection = connectAndSend(0);
+    clientHandler.peers.take();
+
+    // The large message makes the next buffer large too.
+    for (Message message : List.of(REQUEST, createWrite(new byte[20_000]), REQUEST)) {
+      CompletableFuture.runAsync(() -> connection.send(message), clientLoop).get();
+    }
+
+    assertThat(callOnLoop(clientLoop, () -> List.copyOf(unsentBuffers)))
+        .hasSize(3)
+        .allSatisfy(
+            buffer ->
+                assertThat(buffer.capacity()).isLessThanOrEqualTo(2 * buffer.readableBytes()));
+    unsentBuffers.forEach(ByteBuf::release);
+  }
+
+  @Test
+  void chargesReceiveBufferThatOneByteKeepsAllocated() {
+    ByteBuf cumulation = Unpooled.buffer(8 << 20).writeByte(0);
+
+    assertThat(RetainedBuffers.getChargedBytes(cumulation)).isEqualTo(4 << 20);
   }
 
   @Test

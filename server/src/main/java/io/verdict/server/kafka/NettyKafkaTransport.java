@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.verdict.protocol.netty.KafkaChannelHandler;
 import io.verdict.protocol.netty.NettyLoop;
+import io.verdict.protocol.netty.RetainedBuffers;
 import io.verdict.protocol.security.Authenticator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -147,8 +148,8 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
       super.channelRead(context, message);
-      setReservedBytes(context.isRemoved() ? 0 : actualReadableBytes());
-      if (reservedBytes > MAX_ANONYMOUS_FRAME_BYTES
+      setReservedBytes(context.isRemoved() ? 0 : RetainedBuffers.getChargedBytes(internalBuffer()));
+      if (actualReadableBytes() > MAX_ANONYMOUS_FRAME_BYTES
           && connection != null
           && connection.awaitsAuthentication()) {
         throw new IllegalStateException(
