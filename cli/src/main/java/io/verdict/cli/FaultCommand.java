@@ -86,11 +86,15 @@ final class FaultCommand {
         "  fsync-stall [stall=300ms interval=5s]   disk-full",
         "  delay [min=0ms] max=50ms                drop-responses [percent=100]",
         "  partition [from=others|clients|TARGET] [direction=both|in|out]",
+        "  link-delay delay=10ms [from=others|clients|TARGET]",
+        "  packet-loss percent=5                   throttle run=10ms period=100ms",
+        "  read-stall                              stop",
         "  clock-skew min=-15s max=15s             depose   handover   pause",
         "  kill [disk=lose-unsynced|wipe|save-copy|roll-back|corrupt-wal|...]",
         "%nTargets, separated by commas:",
         "  ID, all, controllers, brokers, controller-majority, metadata-leader,",
         "  shard-leader:SHARD, partition-leader:TOPIC:PARTITION,",
+        "  partition-follower:TOPIC:PARTITION, rack:INDEX, site:INDEX,",
         "  random-controller[:COUNT], random-broker[:COUNT]",
         "%nExample: verdict fault inject kill target=shard-leader:0 for=5s ..."
       })
@@ -101,8 +105,9 @@ final class FaultCommand {
     @Override
     List<Reply> sendRequests() throws IOException {
       FaultSpec spec = FaultSpec.parse(String.join(" ", words));
-      if (!spec.start().isZero() || !spec.period().isZero()) {
-        throw new IllegalArgumentException("at and every are available only in a workload");
+      if (spec.needsWorkload()) {
+        throw new IllegalArgumentException(
+            "at, every and rolling-restart are available only in a workload");
       }
       Random random = new Random();
       try (FaultClient faults = new FaultClient(client.readProperties())) {

@@ -43,9 +43,7 @@ public sealed interface Fault {
   @Tag(5)
   record DropResponses(double fraction) implements Fault {
     public DropResponses {
-      if (!(fraction >= 0 && fraction <= 1)) {
-        throw new IllegalArgumentException("fraction=" + fraction + " is not from 0 to 1");
-      }
+      checkFraction(fraction);
     }
   }
 
@@ -73,6 +71,47 @@ public sealed interface Fault {
   @Tag(10)
   record Kill(DiskChange diskChange) implements Fault {}
 
+  /** Stalls connections as TCP would if {@code fraction} of the node's packets were lost. */
+  @Tag(11)
+  record PacketLoss(double fraction) implements Fault {
+    public PacketLoss {
+      checkFraction(fraction);
+    }
+  }
+
+  /** Lets the process run for only {@code runMillis} of each period. It cannot be cleared. */
+  @Tag(12)
+  record Throttle(long runMillis, long periodMillis) implements Fault {
+    public Throttle {
+      checkRange("run", runMillis, 1, MAX_MILLIS);
+      checkRange("period", periodMillis, runMillis, MAX_MILLIS);
+    }
+  }
+
+  /** Makes every file read, and every access to a shard's store, wait until the fault ends. */
+  @Tag(13)
+  record ReadStall() implements Fault {}
+
+  /**
+   * Adds a delay to what the node sends to {@code nodeIds}, and to both directions of its client
+   * connections if {@code clients}.
+   */
+  @Tag(14)
+  record LinkDelay(List<Integer> nodeIds, boolean clients, long delayMillis) implements Fault {
+    public LinkDelay {
+      checkRange("delay", delayMillis, 0, MAX_MILLIS);
+    }
+  }
+
+  /** Like {@link Kill}, but with SIGTERM, so that the node first hands over its leaderships. */
+  @Tag(15)
+  record Stop() implements Fault {}
+
+  /** Returns whether the node's process exits. */
+  default boolean endsProcess() {
+    return this instanceof Kill || this instanceof Stop;
+  }
+
   /** What happens to the data directory of a killed node. */
   enum DiskChange {
     KEEP,
@@ -90,6 +129,12 @@ public sealed interface Fault {
     CORRUPT_SNAPSHOTS,
     /** The coordinator's key-value tables are damaged. */
     CORRUPT_STATE
+  }
+
+  private static void checkFraction(double fraction) {
+    if (!(fraction >= 0 && fraction <= 1)) {
+      throw new IllegalArgumentException("fraction=" + fraction + " is not from 0 to 1");
+    }
   }
 
   private static void checkRange(String name, long millis, long minMillis, long maxMillis) {

@@ -1,21 +1,30 @@
 package io.verdict.server.fault;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.verdict.protocol.fault.Fault;
 import io.verdict.protocol.net.NodeIdentity;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The combined effect of a node's faults. Partitions add up; otherwise the latest one counts. */
+/**
+ * The combined effect of a node's faults. Partitions and link delays add up; otherwise the latest
+ * one counts.
+ */
 final class ActiveFaults {
   static final ActiveFaults NONE = new ActiveFaults(List.of());
 
   final List<Fault> faults;
-  final Fault.@Nullable Delay delay;
+  final Fault.@Nullable PacketLoss loss;
   final Fault.@Nullable DropResponses drop;
   final Fault.@Nullable ClockSkew clockSkew;
   final Fault.@Nullable FsyncStall randomStall;
   final boolean diskStalled;
   final boolean diskFull;
+  final boolean readsStalled;
+  private final Fault.@Nullable Delay delay;
+  private final List<Fault.LinkDelay> linkDelays;
   private final List<Fault.Partition> partitions;
 
   ActiveFaults(List<Fault> faults) {
@@ -29,22 +38,45 @@ final class ActiveFaults {
         faults.contains(new Fault.Handover())
             || stalls.stream().anyMatch(stall -> stall.stallMillis() == 0);
     diskFull = faults.contains(new Fault.DiskFull());
+    readsStalled = faults.contains(new Fault.ReadStall());
+    loss = getLast(selectFaults(faults, Fault.PacketLoss.class));
+    linkDelays = selectFaults(faults, Fault.LinkDelay.class);
     partitions = selectFaults(faults, Fault.Partition.class);
+  }
+
+  long drawDelayNanos(int remoteNodeId, boolean inbound, RandomGenerator random) {
+    // A node delays what it sends itself, so each message is delayed once.
+    if (inbound && remoteNodeId != NodeIdentity.NO_NODE) {
+      return 0;
+    }
+    long delayNanos =
+        delay == null
+            ? 0
+            : random.nextLong(
+                MILLISECONDS.toNanos(delay.minMillis()),
+                MILLISECONDS.toNanos(delay.maxMillis()) + 1);
+    for (Fault.LinkDelay link : linkDelays) {
+      if (matchesPeer(link.nodeIds(), link.clients(), remoteNodeId)) {
+        delayNanos += MILLISECONDS.toNanos(link.delayMillis());
+      }
+    }
+    return delayNanos;
   }
 
   /** Returns whether traffic is held back; a client has the node id {@code NO_NODE}. */
   boolean isBlocked(int remoteNodeId, boolean inbound) {
     for (int index = 0; index < partitions.size(); index++) {
       Fault.Partition partition = partitions.get(index);
-      boolean matchesPeer =
-          remoteNodeId == NodeIdentity.NO_NODE
-              ? partition.clients()
-              : partition.nodeIds().contains(remoteNodeId);
-      if (matchesPeer && (inbound ? partition.inbound() : partition.outbound())) {
+      if (matchesPeer(partition.nodeIds(), partition.clients(), remoteNodeId)
+          && (inbound ? partition.inbound() : partition.outbound())) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean matchesPeer(List<Integer> nodeIds, boolean clients, int remoteNodeId) {
+    return remoteNodeId == NodeIdentity.NO_NODE ? clients : nodeIds.contains(remoteNodeId);
   }
 
   private static <T extends Fault> List<T> selectFaults(List<Fault> faults, Class<T> type) {

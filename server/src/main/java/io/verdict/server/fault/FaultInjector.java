@@ -13,6 +13,7 @@ import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.Disk;
 import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.IdentityHashMap;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
   private static final int MAX_FAULT_COUNT = 256;
+  private static final String SHARD_WORKER_PREFIX = "shard-";
 
   private record Replication(EventLoop loop, RaftHost raft) {}
 
@@ -68,6 +70,22 @@ public final class FaultInjector {
   /** Returns the disk that the node must use. */
   public Disk getDisk() {
     return disk;
+  }
+
+  /** Returns the workers that the node must use. A shard's store bypasses {@link #getDisk}. */
+  public Worker.Factory wrapWorkers(Worker.Factory workers) {
+    return name -> {
+      Worker worker = workers.createWorker(name);
+      if (!name.startsWith(SHARD_WORKER_PREFIX)) {
+        return worker;
+      }
+      return task ->
+          worker.submit(
+              () -> {
+                disk.waitForReadStallEnd();
+                task.run();
+              });
+    };
   }
 
   /** Serves requests on the calling loop. */
@@ -120,7 +138,8 @@ public final class FaultInjector {
   private void startFault(EventLoop loop, InjectFault request) throws IOException {
     Fault fault = request.fault();
     long durationMillis = request.durationMillis();
-    long minMillis = fault instanceof Fault.Pause ? 1 : 0;
+    boolean pausesProcess = fault instanceof Fault.Pause || fault instanceof Fault.Throttle;
+    long minMillis = pausesProcess ? 1 : 0;
     if (durationMillis < minMillis || durationMillis > Fault.MAX_MILLIS) {
       throw new IllegalArgumentException(
           "durationMillis=%d of %s is not from %d to %d"
@@ -132,12 +151,14 @@ public final class FaultInjector {
     LOG.info("Injecting {}, durationMillis={}", fault, durationMillis);
     if (fault instanceof Fault.Depose) {
       deposeLeaders();
-    } else if (fault instanceof Fault.Kill kill) {
-      diskChanges.requestChange(kill.diskChange());
+    } else if (fault.endsProcess()) {
+      if (fault instanceof Fault.Kill kill) {
+        diskChanges.requestChange(kill.diskChange());
+      }
       if (durationMillis > 0 && restartShell == null) {
         restartShell = ProcessFaults.prepareRestart(durationMillis);
       }
-    } else if (!(fault instanceof Fault.Pause)) {
+    } else if (!pausesProcess) {
       if (requestsById.size() >= MAX_FAULT_COUNT) {
         throw new IllegalArgumentException(MAX_FAULT_COUNT + " faults are already active");
       }
@@ -175,11 +196,15 @@ public final class FaultInjector {
     try {
       if (request.fault() instanceof Fault.Pause) {
         ProcessFaults.pauseProcess(ProcessHandle.current().pid(), request.durationMillis());
+      } else if (request.fault() instanceof Fault.Throttle throttle) {
+        ProcessFaults.throttleCurrentProcess(throttle, request.durationMillis());
+      } else if (request.fault() instanceof Fault.Stop) {
+        ProcessFaults.signalCurrentProcess("TERM");
       } else if (request.fault() instanceof Fault.Kill kill) {
         if (kill.diskChange() == Fault.DiskChange.LOSE_UNSYNCED) {
           disk.losePower();
         }
-        ProcessFaults.killCurrentProcess();
+        ProcessFaults.signalCurrentProcess("KILL");
       }
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot inject " + request.fault(), failure);

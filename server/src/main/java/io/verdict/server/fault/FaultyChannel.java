@@ -1,15 +1,17 @@
 package io.verdict.server.fault;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.PendingWriteQueue;
 import io.verdict.protocol.fault.Fault;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.netty.RetainedBuffers;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,15 +27,18 @@ final class FaultyChannel extends ChannelDuplexHandler {
   private static final long PARTITION_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final long NOT_DRAWN = -1;
 
-  /** Bytes in transit; {@code promise} is null for received ones. */
-  private record Chunk(ByteBuf bytes, @Nullable ChannelPromise promise, long dueNanos) {}
+  /** Above this total per loop, a channel that holds bytes stops reading, as at a full window. */
+  static final int MAX_HELD_INBOUND_BYTES = 4 << 20;
+
+  /** The objects of one held buffer. */
+  private static final int CHUNK_OVERHEAD_BYTES = 128;
 
   private final Supplier<ActiveFaults> faults;
   private final int remoteNodeId;
   private final EventLoop loop;
   private final ReleaseQueue releaseQueue;
-  private final Direction inbound = new Direction(true);
-  private final Direction outbound = new Direction(false);
+  private final Inbound inbound = new Inbound();
+  private final Outbound outbound = new Outbound();
 
   /** A client has the {@code remoteNodeId} {@link NodeIdentity#NO_NODE}. */
   FaultyChannel(
@@ -46,7 +51,9 @@ final class FaultyChannel extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!inbound.holdBytes(context, (ByteBuf) message, null)) {
+    if (inbound.mustHoldBytes(context)) {
+      inbound.holdBytes(context, RetainedBuffers.trimCapacity((ByteBuf) message));
+    } else {
       context.fireChannelRead(message);
     }
   }
@@ -64,7 +71,9 @@ final class FaultyChannel extends ChannelDuplexHandler {
       // The write then fails as on any closed channel.
       context.close();
     }
-    if (!outbound.holdBytes(context, (ByteBuf) message, promise)) {
+    if (outbound.mustHoldBytes(context)) {
+      outbound.holdBytes(context, RetainedBuffers.trimCapacity((ByteBuf) message), promise);
+    } else {
       context.write(message, promise);
     }
   }
@@ -89,47 +98,49 @@ final class FaultyChannel extends ChannelDuplexHandler {
     return remoteNodeId == NodeIdentity.NO_NODE;
   }
 
-  private final class Direction {
-    private final boolean isInbound;
-    private final Queue<Chunk> chunks = new ArrayDeque<>(4);
-    private long heldBytes;
-    private boolean releaseScheduled;
+  private abstract class Direction {
+    /** The due time of each held chunk. */
+    final Queue<Long> dueTimes = new ArrayDeque<>(4);
 
     /** The chunks of one flush, or of one read, share a delay, as one packet would. */
-    private long batchDueNanos = NOT_DRAWN;
+    long batchDueNanos = NOT_DRAWN;
+
+    private final boolean isInbound;
+    private final Retransmission retransmission = new Retransmission();
+    private boolean releaseScheduled;
 
     Direction(boolean isInbound) {
       this.isInbound = isInbound;
     }
 
+    abstract void releaseChunk(ChannelHandlerContext context);
+
+    abstract void completeRelease(ChannelHandlerContext context);
+
     boolean isBlocked() {
       return faults.get().isBlocked(remoteNodeId, isInbound);
     }
 
-    /** Takes {@code bytes} and returns true, unless they may pass at once. */
-    boolean holdBytes(
-        ChannelHandlerContext context, ByteBuf bytes, @Nullable ChannelPromise promise) {
-      // A node delays what it sends itself, so each message is delayed once.
-      Fault.Delay delay = isInbound && !isClient() ? null : faults.get().delay;
-      if ((delay == null && chunks.isEmpty() && !isBlocked()) || !context.channel().isActive()) {
+    boolean mustHoldBytes(ChannelHandlerContext context) {
+      ActiveFaults active = faults.get();
+      if ((active.faults.isEmpty() && dueTimes.isEmpty()) || !context.channel().isActive()) {
         return false;
       }
+      long nowNanos = loop.getMonotonicNanos();
       if (batchDueNanos == NOT_DRAWN) {
-        batchDueNanos = loop.getMonotonicNanos() + (delay == null ? 0 : drawDelayNanos(delay));
+        batchDueNanos = nowNanos + active.drawDelayNanos(remoteNodeId, isInbound, loop.getRandom());
+        if (!isInbound && active.loss != null) {
+          retransmission.sendPacket(nowNanos, active.loss.fraction(), loop.getRandom());
+        }
       }
-      chunks.add(new Chunk(bytes, promise, batchDueNanos));
-      heldBytes += bytes.readableBytes();
-      if (heldBytes > TransportRules.MAX_UNSENT_BYTES) {
-        context.close();
-      }
-      scheduleRelease(context, batchDueNanos);
-      return true;
+      return !dueTimes.isEmpty()
+          || Math.max(batchDueNanos, retransmission.getDueNanos()) > nowNanos
+          || isBlocked();
     }
 
-    private long drawDelayNanos(Fault.Delay delay) {
-      return loop.getRandom()
-          .nextLong(
-              MILLISECONDS.toNanos(delay.minMillis()), MILLISECONDS.toNanos(delay.maxMillis()) + 1);
+    void addChunk(ChannelHandlerContext context) {
+      dueTimes.add(batchDueNanos);
+      scheduleRelease(context, batchDueNanos);
     }
 
     private void scheduleRelease(ChannelHandlerContext context, long dueNanos) {
@@ -142,43 +153,106 @@ final class FaultyChannel extends ChannelDuplexHandler {
     private void releaseDueChunks(ChannelHandlerContext context) {
       long horizonNanos = releaseQueue.getReleaseHorizonNanos();
       boolean blocked = isBlocked();
-      if (!blocked) {
+      if (!blocked && retransmission.getDueNanos() <= horizonNanos) {
         releaseChunks(context, horizonNanos);
       }
       releaseScheduled = false;
-      if (!chunks.isEmpty()) {
-        scheduleRelease(
-            context, blocked ? horizonNanos + PARTITION_POLL_NANOS : chunks.element().dueNanos());
+      if (!dueTimes.isEmpty()) {
+        long pollNanos = horizonNanos + (blocked ? PARTITION_POLL_NANOS : 1);
+        scheduleRelease(context, Math.max(pollNanos, dueTimes.element()));
       }
     }
 
     void releaseChunks(ChannelHandlerContext context, long horizonNanos) {
-      if (chunks.isEmpty()) {
+      if (dueTimes.isEmpty()) {
         return;
       }
-      while (!chunks.isEmpty() && chunks.element().dueNanos() <= horizonNanos) {
-        Chunk chunk = chunks.remove();
-        heldBytes -= chunk.bytes().readableBytes();
-        if (chunk.promise() == null) {
-          context.fireChannelRead(chunk.bytes());
-        } else {
-          context.write(chunk.bytes(), chunk.promise());
-        }
+      while (!dueTimes.isEmpty() && dueTimes.element() <= horizonNanos) {
+        dueTimes.remove();
+        releaseChunk(context);
       }
-      if (isInbound) {
-        context.fireChannelReadComplete();
-      } else {
-        context.flush();
+      completeRelease(context);
+    }
+  }
+
+  private final class Inbound extends Direction {
+    private final Queue<ByteBuf> chunks = new ArrayDeque<>(4);
+    private boolean isReadSuspended;
+
+    Inbound() {
+      super(true);
+    }
+
+    void holdBytes(ChannelHandlerContext context, ByteBuf bytes) {
+      chunks.add(bytes);
+      addChunk(context);
+      releaseQueue.heldInboundBytes += bytes.capacity() + CHUNK_OVERHEAD_BYTES;
+      if (releaseQueue.heldInboundBytes > MAX_HELD_INBOUND_BYTES) {
+        isReadSuspended = true;
+        context.channel().config().setAutoRead(false);
       }
     }
 
+    @Override
+    void releaseChunk(ChannelHandlerContext context) {
+      ByteBuf bytes = removeChunk();
+      // Before the delivery, so that a later handler can suspend reading again.
+      if (isReadSuspended && chunks.isEmpty()) {
+        isReadSuspended = false;
+        context.channel().config().setAutoRead(true);
+      }
+      context.fireChannelRead(bytes);
+    }
+
+    @Override
+    void completeRelease(ChannelHandlerContext context) {
+      context.fireChannelReadComplete();
+    }
+
     void discardChunks() {
+      dueTimes.clear();
       while (!chunks.isEmpty()) {
-        Chunk chunk = chunks.remove();
-        chunk.bytes().release();
-        if (chunk.promise() != null && !chunk.promise().isVoid()) {
-          chunk.promise().tryFailure(new ClosedChannelException());
-        }
+        removeChunk().release();
+      }
+    }
+
+    private ByteBuf removeChunk() {
+      ByteBuf bytes = chunks.remove();
+      releaseQueue.heldInboundBytes -= bytes.capacity() + CHUNK_OVERHEAD_BYTES;
+      return bytes;
+    }
+  }
+
+  /** Its bytes count as the channel's unsent ones, so the sender's own limits bound them. */
+  private final class Outbound extends Direction {
+    private @Nullable PendingWriteQueue writes;
+
+    Outbound() {
+      super(false);
+    }
+
+    void holdBytes(ChannelHandlerContext context, ByteBuf bytes, ChannelPromise promise) {
+      if (writes == null) {
+        writes = new PendingWriteQueue(context);
+      }
+      writes.add(bytes, promise);
+      addChunk(context);
+    }
+
+    @Override
+    void releaseChunk(ChannelHandlerContext context) {
+      requireNonNull(writes).removeAndWrite();
+    }
+
+    @Override
+    void completeRelease(ChannelHandlerContext context) {
+      context.flush();
+    }
+
+    void discardChunks() {
+      dueTimes.clear();
+      if (writes != null) {
+        writes.removeAndFailAll(new ClosedChannelException());
       }
     }
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.fault.Fault;
 import io.verdict.server.runtime.Disk;
+import io.verdict.server.runtime.Disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Adds fsync stalls, lack of space and power loss to a real disk. */
+/** Adds stalls, lack of space and power loss to a real disk. */
 final class FaultyDisk implements Disk {
   private static final long STALL_POLL_NANOS = MILLISECONDS.toNanos(2);
 
@@ -71,6 +72,12 @@ final class FaultyDisk implements Disk {
     return faults.get().diskFull ? 0 : disk.getUsableBytes();
   }
 
+  void waitForReadStallEnd() {
+    while (faults.get().readsStalled) {
+      LockSupport.parkNanos(STALL_POLL_NANOS);
+    }
+  }
+
   private void waitForStallEnd() {
     for (ActiveFaults active = faults.get();
         active.diskStalled || (active.randomStall != null && isInStall(active.randomStall));
@@ -116,6 +123,7 @@ final class FaultyDisk implements Disk {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
+      waitForReadStallEnd();
       return file.read(target, position);
     }
 

@@ -1,6 +1,7 @@
 package io.verdict.server.fault;
 
 import com.google.common.base.Splitter;
+import io.verdict.protocol.fault.Fault;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.math.BigDecimal;
@@ -20,6 +21,10 @@ public final class ProcessFaults {
 
   private static final String PAUSE_SCRIPT = "kill -STOP $1; sleep $2; kill -CONT $1 2>/dev/null";
 
+  /** A background sleep measures the duration, because each period takes longer than requested. */
+  private static final String THROTTLE_SCRIPT =
+      "sleep $4 & while kill -0 $! 2>/dev/null; do " + PAUSE_SCRIPT + " || exit; sleep $3; done";
+
   /** Standard input ends when the parent has exited, which releases its locks and ports. */
   private static final String RESTART_SCRIPT = "read unused; sleep $1; shift; exec \"$@\"";
 
@@ -30,8 +35,23 @@ public final class ProcessFaults {
     return startShell(PAUSE_SCRIPT, List.of(Long.toString(pid), formatSeconds(durationMillis)));
   }
 
-  static void killCurrentProcess() throws IOException {
-    startShell("kill -KILL $1", List.of(Long.toString(ProcessHandle.current().pid())));
+  static void throttleCurrentProcess(Fault.Throttle throttle, long durationMillis)
+      throws IOException {
+    startShell(
+        THROTTLE_SCRIPT,
+        List.of(
+            getCurrentPid(),
+            formatSeconds(throttle.periodMillis() - throttle.runMillis()),
+            formatSeconds(throttle.runMillis()),
+            formatSeconds(durationMillis)));
+  }
+
+  static void signalCurrentProcess(String signalName) throws IOException {
+    startShell("kill -s $1 $2", List.of(signalName, getCurrentPid()));
+  }
+
+  private static String getCurrentPid() {
+    return Long.toString(ProcessHandle.current().pid());
   }
 
   /**

@@ -12,6 +12,9 @@ final class ReleaseQueue {
 
   private record Entry(long dueNanos, Runnable release) {}
 
+  /** The memory of the received bytes that the loop's channels hold. */
+  long heldInboundBytes;
+
   private final EventLoop loop;
   private final Queue<Entry> entries =
       new PriorityQueue<>(Comparator.comparingLong(Entry::dueNanos));

@@ -73,11 +73,12 @@ public final class ServerProcess {
             ? new FaultInjector(network, disk)
             : null;
     SpaceReserve.releaseIfNeeded(disk);
+    Worker.Factory workers = new ThreadWorkerFactory("node", ServerProcess::haltProcess);
     NodeEnvironment environment =
         new NodeEnvironment(
             network,
             faults == null ? disk : faults.getDisk(),
-            new ThreadWorkerFactory("node", ServerProcess::haltProcess),
+            faults == null ? workers : faults.wrapWorkers(workers),
             createStoreFactory(config, settings, disk.getRoot()),
             new SecureRandom(),
             ServerProcess::getCpuNanos);

@@ -2,7 +2,6 @@ package io.verdict.testkit.fault;
 
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.VerdictAdmin;
-import io.verdict.protocol.fault.Fault;
 import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.message.FaultMessage.FaultStatus;
 import io.verdict.protocol.message.Message;
@@ -11,14 +10,17 @@ import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.protocol.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,6 +78,17 @@ public final class FaultClient implements AutoCloseable {
     return cluster.brokers().stream().map(BrokerMetadata::nodeId).toList();
   }
 
+  /** Returns the broker ids of each rack, in the order of the racks' names. */
+  List<List<Integer>> getRacks() {
+    Map<String, List<Integer>> brokerIdsByRack = new TreeMap<>();
+    for (BrokerMetadata broker : cluster.brokers()) {
+      brokerIdsByRack
+          .computeIfAbsent(Objects.toString(broker.rack(), ""), rack -> new ArrayList<>())
+          .add(broker.nodeId());
+    }
+    return List.copyOf(brokerIdsByRack.values());
+  }
+
   /** Returns the sum of the election counts in the replies so far, over all incarnations. */
   public long getElectionCount() {
     return electionCountsByIncarnation.values().stream().mapToLong(Long::longValue).sum();
@@ -123,16 +136,15 @@ public final class FaultClient implements AutoCloseable {
     final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final int nodeId;
     private final Address address;
-    private final boolean isKill;
+    private final boolean endsProcess;
     private boolean isOpened;
     private @Nullable FaultStatus status;
 
     Exchange(int nodeId, Address address, FaultMessage request) {
       this.nodeId = nodeId;
       this.address = address;
-      isKill =
-          request instanceof FaultMessage.InjectFault injection
-              && injection.fault() instanceof Fault.Kill;
+      endsProcess =
+          request instanceof FaultMessage.InjectFault injection && injection.fault().endsProcess();
     }
 
     @Override
@@ -146,7 +158,7 @@ public final class FaultClient implements AutoCloseable {
         status = received;
         electionCountsByIncarnation.merge(
             received.incarnationId(), received.electionCount(), Math::max);
-        if (!isKill || received.error() != null) {
+        if (!endsProcess || received.error() != null) {
           connection.close();
         }
       }

@@ -18,12 +18,13 @@ import java.util.regex.Pattern;
 public record FaultTarget(List<String> selectors) {
   private static final String FORMS =
       "a node id, all, controllers, brokers, controller-majority, metadata-leader,"
-          + " shard-leader:SHARD, partition-leader:TOPIC:PARTITION, random-controller[:COUNT] or"
+          + " shard-leader:SHARD, partition-leader:TOPIC:PARTITION,"
+          + " partition-follower:TOPIC:PARTITION, rack:INDEX, site:INDEX, random-controller[:COUNT] or"
           + " random-broker[:COUNT]";
   private static final Pattern SELECTOR =
       Pattern.compile(
           "\\d{1,5}|all|controllers|brokers|controller-majority|metadata-leader"
-              + "|shard-leader:\\d{1,5}|partition-leader:[\\w.-]+:\\d{1,9}"
+              + "|(shard-leader|rack|site):\\d{1,5}|partition-(leader|follower):[\\w.-]+:\\d{1,9}"
               + "|random-(controller|broker)(:[1-9]\\d{0,4})?",
           Pattern.CASE_INSENSITIVE);
 
@@ -77,9 +78,24 @@ public record FaultTarget(List<String> selectors) {
         List<Leader> leaders = client.getAdmin().describeCluster().shardLeaders();
         yield List.of(getElement(leaders, number, selector).nodeId());
       }
-      case "partition-leader" -> {
+      case "partition-leader", "partition-follower" -> {
         TopicDescription topic = client.getAdmin().describeTopic(parts.get(1));
-        yield List.of(getElement(topic.partitions(), number, selector).leaderId());
+        TopicDescription.Partition partition = getElement(topic.partitions(), number, selector);
+        yield parts.get(0).equalsIgnoreCase("partition-leader")
+            ? List.of(partition.leaderId())
+            : partition.replicaIds().stream()
+                .filter(nodeId -> nodeId != partition.leaderId())
+                .limit(1)
+                .toList();
+      }
+      case "rack" -> getElement(client.getRacks(), number, selector);
+      case "site" -> {
+        List<List<Integer>> racks = client.getRacks();
+        List<Integer> nodeIds = new ArrayList<>(getElement(racks, number, selector));
+        for (int index = number; index < controllerIds.size(); index += racks.size()) {
+          nodeIds.add(controllerIds.get(index));
+        }
+        yield nodeIds;
       }
       default -> List.of(Integer.parseInt(selector));
     };

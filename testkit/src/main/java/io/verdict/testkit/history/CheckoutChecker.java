@@ -106,7 +106,11 @@ final class CheckoutChecker {
       checkOutcomesAreKnown(attempts, winner != null || committedAnswer != null);
     }
     if (arrival != null) {
-      observer.accept(new CheckoutSummary(arrival, winner != null, completionNanos, answers));
+      int producer = attempts.isEmpty() ? -1 : attempts.values().iterator().next().begin.producer();
+      List<Delivery> deliveries = winner == null ? List.of() : winner.deliveries;
+      observer.accept(
+          new CheckoutSummary(
+              arrival, winner != null, completionNanos, answers, producer, deliveries));
     }
   }
 

@@ -10,8 +10,15 @@ import java.util.List;
  * @param committed whether an attempt committed, even if no client learned of it
  * @param completionNanos when it was both known to be committed and delivered to every reader, or
  *     {@link #NEVER}
+ * @param producer the instance that made its first attempt, or -1
+ * @param deliveries those of the attempt that committed
  */
 public record CheckoutSummary(
-    Arrival arrival, boolean committed, long completionNanos, List<Answer> answers) {
+    Arrival arrival,
+    boolean committed,
+    long completionNanos,
+    List<Answer> answers,
+    int producer,
+    List<Event.Delivery> deliveries) {
   public static final long NEVER = Long.MAX_VALUE;
 }

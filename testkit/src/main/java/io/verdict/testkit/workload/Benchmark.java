@@ -190,14 +190,17 @@ public final class Benchmark {
   private BenchmarkReport createReport(LoadMonitor monitor) throws IOException {
     Path directory = options.outputDirectory();
     LatencyStatistics statistics = new LatencyStatistics(workload);
-    FaultStatistics faultStatistics =
-        new FaultStatistics(faultRunner == null ? List.of() : faultRunner.getOccurrences());
+    List<FaultOccurrence> occurrences =
+        faultRunner == null ? List.of() : faultRunner.getOccurrences();
+    FaultStatistics faultStatistics = new FaultStatistics(occurrences);
+    ImpactStatistics impacts = new ImpactStatistics(workload, occurrences);
     CheckResult check =
         HistoryChecker.checkHistory(
             FileHistory.writeManifest(directory, streams),
             directory,
-            statistics.andThen(faultStatistics));
-    FaultReport faults = faultRunner == null ? null : faultRunner.createReport(faultStatistics);
+            statistics.andThen(faultStatistics).andThen(impacts));
+    FaultReport faults =
+        faultRunner == null ? null : faultRunner.createReport(faultStatistics, impacts);
     statistics.writeFiles(directory);
     double commitRate = statistics.getCommitRate();
     return new BenchmarkReport(

@@ -1,6 +1,10 @@
 package io.verdict.testkit.workload;
 
+import static io.verdict.testkit.workload.FaultOccurrence.NOT_MEASURED;
+
+import io.verdict.testkit.history.CheckoutSummary;
 import io.verdict.testkit.history.Event;
+import java.util.function.Predicate;
 
 /**
  * One injection of a scheduled fault, in the history's time.
@@ -12,6 +16,7 @@ import io.verdict.testkit.history.Event;
  * @param electionNanos after a handover, the time from its end until every group had a new leader
  * @param probeCheckoutId the checkout that followed a hanging transaction in its partitions, or
  *     {@link Event#NO_CHECKOUT}
+ * @param isBystander selects the checkouts that use nothing that the fault impairs
  */
 record FaultOccurrence(
     String name,
@@ -20,6 +25,24 @@ record FaultOccurrence(
     long dueEndNanos,
     long endNanos,
     long electionNanos,
-    long probeCheckoutId) {
+    long probeCheckoutId,
+    Predicate<CheckoutSummary> isBystander) {
   static final long NOT_MEASURED = -1;
+
+  FaultOccurrence(
+      String name,
+      String description,
+      long startNanos,
+      long endNanos,
+      Predicate<CheckoutSummary> isBystander) {
+    this(
+        name,
+        description,
+        startNanos,
+        endNanos,
+        endNanos,
+        NOT_MEASURED,
+        Event.NO_CHECKOUT,
+        isBystander);
+  }
 }

@@ -1,6 +1,5 @@
 package io.verdict.testkit.workload;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
@@ -11,41 +10,38 @@ import io.verdict.protocol.message.FaultMessage.ClearFaults;
 import io.verdict.protocol.message.FaultMessage.GetFaults;
 import io.verdict.testkit.fault.FaultClient;
 import io.verdict.testkit.fault.OutageLog;
+import io.verdict.testkit.history.CheckoutSummary;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.workload.FaultSpec.ProducerAction;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Injects the {@code fault.*} entries of a workload. Each occurrence has its own thread. */
 final class FaultRunner implements FaultSchedule, AutoCloseable {
-  private record Injection(String name, FaultSpec spec, long startNanos, Random random) {}
 
   private final Workload workload;
   private final FaultClient client;
   private final HangingTransactions hangingTransactions;
   private final OutageLog outages;
-  private final long loadEndNanos;
+  private final Bystanders bystanders;
+  private final LeadershipLog leadership = new LeadershipLog();
   private final Queue<FaultOccurrence> occurrences = new ConcurrentLinkedQueue<>();
   private final Queue<String> errors = new ConcurrentLinkedQueue<>();
-  private volatile long electionCount;
-  private volatile long leaderChangeCount;
+
   private volatile long disruptedNanos;
 
   /** Fails unless every node accepts faults. The workload's topics must exist. */
   FaultRunner(Workload workload, String bootstrapServers, long runId) throws IOException {
     this.workload = workload;
-    loadEndNanos = workload.getLoadDuration().toNanos();
     client = new FaultClient(workload.createClientConfig(bootstrapServers));
     try {
       if (workload.faults().values().stream().anyMatch(spec -> !spec.targets().isEmpty())) {
@@ -54,11 +50,14 @@ final class FaultRunner implements FaultSchedule, AutoCloseable {
       outages =
           new OutageLog(
               client.getControllerIds(),
-              listPartitions().stream().map(Partition::replicaIds).toList());
+              LeadershipLog.listPartitions(workload, client).stream()
+                  .map(Partition::replicaIds)
+                  .toList());
     } catch (IOException | RuntimeException e) {
       client.close();
       throw e;
     }
+    bystanders = new Bystanders(workload, client, runId);
     hangingTransactions =
         new HangingTransactions(workload, bootstrapServers, runId, client.getAdmin());
   }
@@ -69,8 +68,10 @@ final class FaultRunner implements FaultSchedule, AutoCloseable {
     NodeFaults nodeFaults = new NodeFaults(client, outages, runClock);
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
-      threads.execute(() -> runTask("leader count", () -> countLeaderChanges(runClock)));
-      for (Injection injection : planInjections()) {
+      threads.execute(
+          () ->
+              runTask("leader count", () -> leadership.sampleLeaders(workload, client, runClock)));
+      for (Injection injection : Injection.planInjections(workload)) {
         NANOSECONDS.sleep(injection.startNanos() - runClock.getAsLong());
         threads.execute(
             () ->
@@ -97,11 +98,14 @@ final class FaultRunner implements FaultSchedule, AutoCloseable {
     return List.copyOf(occurrences);
   }
 
-  FaultReport createReport(FaultStatistics statistics) {
+  FaultReport createReport(FaultStatistics statistics, ImpactStatistics impacts) {
+    FaultImpact.Moves moves = leadership.countMoves(0, Long.MAX_VALUE);
     return new FaultReport(
-        electionCount,
-        leaderChangeCount,
+        moves.electionCount(),
+        moves.partitionLeaderChangeCount(),
         disruptedNanos / 1e9,
+        impacts.getCalmLatency(),
+        impacts.getImpacts(leadership),
         statistics.getEffects(),
         List.copyOf(errors));
   }
@@ -119,64 +123,47 @@ final class FaultRunner implements FaultSchedule, AutoCloseable {
     client.close();
   }
 
-  private List<Injection> planInjections() {
-    List<Injection> injections = new ArrayList<>();
-    for (Map.Entry<String, FaultSpec> entry : workload.faults().entrySet()) {
-      FaultSpec spec = entry.getValue();
-      Random seeds = new Random(((long) workload.seed() << 32) ^ entry.getKey().hashCode());
-      long periodNanos = spec.period().isZero() ? loadEndNanos : spec.period().toNanos();
-      for (long startNanos = Math.max(0, workload.warmup().plus(spec.start()).toNanos());
-          startNanos < loadEndNanos;
-          startNanos += periodNanos) {
-        injections.add(
-            new Injection(entry.getKey(), spec, startNanos, new Random(seeds.nextLong())));
-      }
-    }
-    injections.sort(Comparator.comparingLong(Injection::startNanos));
-    return injections;
-  }
-
   private FaultOccurrence injectFault(
       Injection injection, NodeFaults nodeFaults, LongSupplier runClock, Consumer<Event> history)
       throws IOException, InterruptedException {
-    FaultSpec spec = injection.spec();
-    FaultSpec.Action action = spec.drawAction(injection.random());
+    String name = injection.name();
+    FaultSpec.Action action = injection.action();
     if (action instanceof ProducerAction producerAction) {
-      return hangingTransactions.injectFault(injection.name(), producerAction, runClock, history);
+      return hangingTransactions.injectFault(name, producerAction, runClock, history);
     }
-    Duration duration = spec.duration();
-    if (duration.isZero()) {
-      long nanos = loadEndNanos - injection.startNanos();
-      duration =
-          Duration.ofNanos(
-              spec.period().isZero() ? nanos : Math.min(nanos, spec.period().toNanos()));
+    if (action.impairsLoad()) {
+      // The load processes inject it themselves.
+      return new FaultOccurrence(
+          name,
+          action.toString(),
+          injection.startNanos(),
+          injection.getEndNanos(),
+          bystanders.selectAvoidingProducers(injection));
     }
     Map<Integer, Fault> faults =
-        spec.drawFaults(action, client, nodeFaults.getDownNodeIds(), injection.random());
-    return nodeFaults.injectFaults(injection.name(), faults, Math.max(1, duration.toMillis()));
-  }
-
-  private void countLeaderChanges(LongSupplier runClock) throws InterruptedException {
-    // The counts are read just before a fault that starts with the measured time.
-    NANOSECONDS.sleep(
-        workload.warmup().toNanos() - MILLISECONDS.toNanos(200) - runClock.getAsLong());
-    long firstEpochSum = sumLeaderEpochs();
-    client.sendRequests(client.getControllerIds(), new GetFaults());
-    long firstElectionCount = client.getElectionCount();
-    NANOSECONDS.sleep(loadEndNanos - runClock.getAsLong());
-    client.sendRequests(client.getControllerIds(), new GetFaults());
-    electionCount = client.getElectionCount() - firstElectionCount;
-    leaderChangeCount = sumLeaderEpochs() - firstEpochSum;
-  }
-
-  private long sumLeaderEpochs() {
-    return listPartitions().stream().mapToLong(Partition::leaderEpoch).sum();
-  }
-
-  private List<Partition> listPartitions() {
-    return workload.topics().stream()
-        .flatMap(topic -> client.getAdmin().describeTopic(topic.name()).partitions().stream())
-        .toList();
+        injection
+            .spec()
+            .drawFaults(action, client, nodeFaults.getDownNodeIds(), injection.random());
+    Predicate<CheckoutSummary> isBystander = bystanders.selectAvoidingNodes(faults.keySet());
+    long durationMillis = Math.max(1, NANOSECONDS.toMillis(injection.durationNanos()));
+    if (!(action instanceof FaultSpec.RollingRestart restart)) {
+      return nodeFaults.injectFaults(name, faults, durationMillis, isBystander);
+    }
+    List<Integer> restartedIds = new ArrayList<>();
+    for (int nodeId : faults.keySet()) {
+      if (runClock.getAsLong() < workload.getLoadDuration().toNanos()) {
+        nodeFaults.injectFaults(
+            name, Map.of(nodeId, new Fault.Stop()), durationMillis, isBystander);
+        restartedIds.add(nodeId);
+        NANOSECONDS.sleep(restart.interval().toNanos());
+      }
+    }
+    return new FaultOccurrence(
+        name,
+        "Rolling restart of nodes " + restartedIds,
+        injection.startNanos(),
+        runClock.getAsLong(),
+        isBystander);
   }
 
   private interface Task {

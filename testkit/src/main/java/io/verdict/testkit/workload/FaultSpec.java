@@ -15,7 +15,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +38,44 @@ public record FaultSpec(
     Duration duration) {
   private static final Pattern SPACED_SEPARATOR = Pattern.compile("\\s*([=|,])\\s*");
 
+  public FaultSpec {
+    if (!period.isZero() && period.toMillis() < 100) {
+      throw new IllegalArgumentException("every must be at least 100ms");
+    }
+  }
+
   /** What one occurrence does. */
-  public sealed interface Action {}
+  public sealed interface Action {
+    default boolean impairsLoad() {
+      return this instanceof LoadDelay || this instanceof LoadPause;
+    }
+
+    default boolean needsTarget() {
+      return !impairsLoad() && !(this instanceof ProducerAction);
+    }
+  }
 
   /** Gives each target node the fault that {@code factory} draws for it. */
   record NodeAction(Function<Random, Fault> factory) implements Action {}
 
-  /** Cuts the targets off from {@code peers}; null means from every other node. */
-  record PartitionAction(
-      @Nullable FaultTarget peers, boolean clients, boolean inbound, boolean outbound)
+  /** Impairs the targets' links to {@code peers}; null means to every other node. */
+  record LinkAction(@Nullable FaultTarget peers, Function<List<Integer>, Fault> factory)
       implements Action {}
+
+  /** Stops the targets in turn, each {@code interval} after the previous one serves again. */
+  record RollingRestart(Duration interval) implements Action {}
+
+  /** Makes {@code fraction} of the load's producers send every message {@code delay} late. */
+  record LoadDelay(double fraction, Duration delay) implements Action {}
+
+  /** Pauses each of the load's producers at random, on average once per {@code interval}. */
+  record LoadPause(Duration pause, Duration interval) implements Action {
+    LoadPause {
+      if (pause.toMillis() < 1 || interval.compareTo(pause) <= 0) {
+        throw new IllegalArgumentException("pause must be at least 1ms, and below interval");
+      }
+    }
+  }
 
   /** Leaves a transaction open on {@code partitionCount} partitions. */
   record ProducerAction(ProducerFailure failure, int partitionCount) implements Action {}
@@ -80,7 +110,7 @@ public record FaultSpec(
         Settings.splitList(words.get(0).toLowerCase(Locale.ROOT), "\\|").stream()
             .map(name -> takeAction(name, options))
             .toList();
-    boolean needsTarget = !actions.stream().allMatch(ProducerAction.class::isInstance);
+    boolean needsTarget = actions.stream().anyMatch(Action::needsTarget);
     FaultSpec spec =
         new FaultSpec(
             actions,
@@ -89,9 +119,7 @@ public record FaultSpec(
             options.takeDuration("every", "0s"),
             options.takeDuration("for", "0s"));
     options.rejectUnknownKeys();
-    if (!spec.period.isZero() && spec.period.toMillis() < 100) {
-      throw new IllegalArgumentException("every must be at least 100ms");
-    }
+
     return spec;
   }
 
@@ -100,12 +128,27 @@ public record FaultSpec(
     return actions.stream()
         .anyMatch(
             action ->
-                action instanceof NodeAction node
-                    && stopsNode(node.factory().apply(new Random(0))));
+                action instanceof RollingRestart
+                    || (action instanceof NodeAction node
+                        && stopsNode(node.factory().apply(new Random(0)))));
   }
 
   static boolean stopsNode(Fault fault) {
-    return fault instanceof Fault.Kill || fault instanceof Fault.Pause;
+    return fault.endsProcess() || fault instanceof Fault.Pause;
+  }
+
+  /** Returns this fault with its schedule, but not its options, multiplied by {@code factor}. */
+  FaultSpec scaleSchedule(double factor) {
+    UnaryOperator<Duration> scale = time -> Duration.ofNanos(Math.round(time.toNanos() * factor));
+    return new FaultSpec(
+        actions, targets, scale.apply(start), scale.apply(period), scale.apply(duration));
+  }
+
+  /** Returns whether it needs a workload's schedule, rather than one request to each node. */
+  public boolean needsWorkload() {
+    return !start.isZero()
+        || !period.isZero()
+        || actions.stream().anyMatch(RollingRestart.class::isInstance);
   }
 
   public Action drawAction(Random random) {
@@ -116,25 +159,24 @@ public record FaultSpec(
   public Map<Integer, Fault> drawFaults(
       Action action, FaultClient client, Set<Integer> downNodeIds, Random random)
       throws IOException {
-    if (action instanceof ProducerAction) {
+    if (!action.needsTarget()) {
       throw new IllegalArgumentException("Producer faults are available only in a workload");
     }
     List<Integer> nodeIds =
         targets.get(random.nextInt(targets.size())).resolveNodeIds(client, downNodeIds, random);
     Function<Random, Fault> factory;
-    if (action instanceof PartitionAction partition) {
+    if (action instanceof LinkAction link) {
       List<Integer> peerIds =
           new ArrayList<>(
-              partition.peers() == null
+              link.peers() == null
                   ? client.getNodeIds()
-                  : partition.peers().resolveNodeIds(client, downNodeIds, random));
-      if (partition.peers() == null) {
+                  : link.peers().resolveNodeIds(client, downNodeIds, random));
+      if (link.peers() == null) {
         peerIds.removeAll(nodeIds);
       }
-      factory =
-          unused ->
-              new Fault.Partition(
-                  peerIds, partition.clients(), partition.inbound(), partition.outbound());
+      factory = unused -> link.factory().apply(peerIds);
+    } else if (action instanceof RollingRestart) {
+      factory = unused -> new Fault.Stop();
     } else {
       factory = ((NodeAction) action).factory();
     }
@@ -159,6 +201,26 @@ public record FaultSpec(
       case "partition" -> takePartition(options);
       case "drop-responses" ->
           createAction(new Fault.DropResponses(options.takeNumber("percent", 100, 100) / 100));
+      case "link-delay" -> {
+        long delayMillis = options.takeDuration("delay", "").toMillis();
+        yield takeLinks(
+            options, (peerIds, clients) -> new Fault.LinkDelay(peerIds, clients, delayMillis));
+      }
+      case "packet-loss" ->
+          createAction(new Fault.PacketLoss(options.takeNumber("percent", 5, 100) / 100));
+      case "throttle" ->
+          createAction(
+              new Fault.Throttle(
+                  options.takeDuration("run", "").toMillis(),
+                  options.takeDuration("period", "").toMillis()));
+      case "read-stall" -> createAction(new Fault.ReadStall());
+      case "stop" -> createAction(new Fault.Stop());
+      case "rolling-restart" -> new RollingRestart(options.takeDuration("interval", "3s"));
+      case "load-delay" ->
+          new LoadDelay(
+              options.takeNumber("percent", 100, 100) / 100, options.takeDuration("delay", ""));
+      case "load-pause" ->
+          new LoadPause(options.takeDuration("pause", ""), options.takeDuration("interval", ""));
       case "clock-skew" -> takeClockSkew(options);
       case "depose" -> createAction(new Fault.Depose());
       case "handover" -> createAction(new Fault.Handover());
@@ -174,7 +236,8 @@ public record FaultSpec(
               "action '"
                   + name
                   + "' is not fsync-stall, disk-full, delay, partition, drop-responses, clock-skew,"
-                  + " depose, handover, pause, kill or producer-{kill,pause,idle,replace}");
+                  + " link-delay, packet-loss, throttle, read-stall, depose, handover, pause, kill,"
+                  + " stop, rolling-restart, load-{delay,pause} or producer-{kill,pause,idle,replace}");
     };
   }
 
@@ -186,15 +249,23 @@ public record FaultSpec(
     String direction = options.takeChoice("direction", "both", List.of("both", "in", "out"));
     boolean inbound = !direction.equals("out");
     boolean outbound = !direction.equals("in");
+    return takeLinks(
+        options, (peerIds, clients) -> new Fault.Partition(peerIds, clients, inbound, outbound));
+  }
+
+  /** {@code factory} takes the ids of the peers, and whether the clients are among them. */
+  private static Action takeLinks(
+      Settings options, BiFunction<List<Integer>, Boolean, Fault> factory) {
+    Function<List<Integer>, Fault> withClients = peerIds -> factory.apply(peerIds, true);
     return options.takeValue(
         "from",
         "others",
         text ->
             switch (text.toLowerCase(Locale.ROOT)) {
-              case "others" -> new PartitionAction(null, true, inbound, outbound);
-              case "clients" ->
-                  new PartitionAction(new FaultTarget(List.of()), true, inbound, outbound);
-              default -> new PartitionAction(FaultTarget.parse(text), false, inbound, outbound);
+              case "others" -> new LinkAction(null, withClients);
+              case "clients" -> new LinkAction(new FaultTarget(List.of()), withClients);
+              default ->
+                  new LinkAction(FaultTarget.parse(text), peerIds -> factory.apply(peerIds, false));
             });
   }
 

@@ -104,7 +104,8 @@ final class HangingTransactions {
             endNanos,
             endNanos,
             FaultOccurrence.NOT_MEASURED,
-            checkoutId + 1);
+            checkoutId + 1,
+            checkout -> true);
       } finally {
         process.destroyForcibly();
       }

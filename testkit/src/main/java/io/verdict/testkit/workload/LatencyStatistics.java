@@ -60,7 +60,7 @@ final class LatencyStatistics implements Consumer<CheckoutSummary> {
     arrivalsBySecond.incrementAndGet(second);
     countCommit(checkout.answers());
     boolean isFailed = checkout.completionNanos() == CheckoutSummary.NEVER;
-    long micros = isFailed ? INFINITE_MICROS : toMicros(checkout.completionNanos() - arrivalNanos);
+    long micros = getLatencyMicros(checkout);
     Intent intent = checkout.arrival().intent();
     if (intent == Intent.COMMIT) {
       AbstractHistogram histogram = checkoutMicrosBySecond.get(second);
@@ -187,7 +187,13 @@ final class LatencyStatistics implements Consumer<CheckoutSummary> {
         : 0;
   }
 
-  private static Latency summarizeLatency(AbstractHistogram histogram) {
+  static long getLatencyMicros(CheckoutSummary checkout) {
+    return checkout.completionNanos() == CheckoutSummary.NEVER
+        ? INFINITE_MICROS
+        : toMicros(checkout.completionNanos() - checkout.arrival().timeNanos());
+  }
+
+  static Latency summarizeLatency(AbstractHistogram histogram) {
     return new Latency(
         getMillis(histogram, 50),
         getMillis(histogram, 90),

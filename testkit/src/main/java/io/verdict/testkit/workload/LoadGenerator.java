@@ -46,7 +46,7 @@ final class LoadGenerator {
         IntStream.iterate(generatorIndex, i -> i < producerCount, i -> i + generatorCount)
             .toArray();
     for (int index : indexes) {
-      slots.add(new ProducerSlot(context, index, context.payloads.createName("producer-" + index)));
+      slots.add(new ProducerSlot(context, index, context.payloads.createTransactionalId(index)));
     }
     double skew = workload.producers().skew();
     slotSampler = WeightedSampler.createZipf(IntStream.of(indexes), skew);

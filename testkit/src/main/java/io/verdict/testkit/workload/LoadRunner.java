@@ -1,5 +1,7 @@
 package io.verdict.testkit.workload;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.testkit.history.HistoryWriter;
@@ -13,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -38,6 +42,10 @@ final class LoadRunner {
   private final List<RecordConsumer> consumers = new ArrayList<>();
   private final List<HistoryWriter> writers = new ArrayList<>();
 
+  // By producer index.
+  private final ListMultimap<Integer, LoadImpairment> impairments = ArrayListMultimap.create();
+  private final Map<Integer, ImpairedLoop> impairedLoops = new HashMap<>();
+
   LoadRunner(
       Workload workload,
       DriverType driverType,
@@ -50,6 +58,12 @@ final class LoadRunner {
     this.directory = directory;
     this.task = task;
     payloads = new Payloads(workload, task.runId());
+    for (Injection injection : Injection.planInjections(workload)) {
+      impairments.putAll(LoadImpairment.drawImpairments(injection, workload.producers().count()));
+    }
+    Workload.require(
+        impairments.isEmpty() || driverType == DriverType.NATIVE,
+        "load-delay and load-pause need the native driver");
   }
 
   void openClients() throws IOException, InterruptedException, ExecutionException {
@@ -82,13 +96,26 @@ final class LoadRunner {
   private LoadGenerator createGenerator(EventLoop loop, int generatorIndex) throws IOException {
     Driver driver =
         driverType == DriverType.NATIVE
-            ? new NativeDriver(workload, bootstrapServers, loop)
+            ? new NativeDriver(
+                workload, bootstrapServers, loop, createImpairedLoops(loop, generatorIndex))
             : new KafkaDriver(workload, bootstrapServers, loop);
     var random = new SplittableRandom(((long) workload.seed() << 32) + generatorIndex).split();
     var context =
         new LoadContext(
             workload, payloads, driver, counters, random, loop, System::nanoTime, createWriter());
     return new LoadGenerator(context, generatorIndex, task.generatorCount());
+  }
+
+  private Map<String, EventLoop> createImpairedLoops(EventLoop loop, int generatorIndex) {
+    Map<String, EventLoop> loopsByTransactionalId = new HashMap<>();
+    for (int producerIndex : impairments.keySet()) {
+      if (producerIndex % task.generatorCount() == generatorIndex) {
+        ImpairedLoop impairedLoop = new ImpairedLoop(loop);
+        impairedLoops.put(producerIndex, impairedLoop);
+        loopsByTransactionalId.put(payloads.createTransactionalId(producerIndex), impairedLoop);
+      }
+    }
+    return loopsByTransactionalId;
   }
 
   private HistoryWriter createWriter() throws IOException {
@@ -102,6 +129,11 @@ final class LoadRunner {
   }
 
   void startLoad(long timeNanos) throws InterruptedException, ExecutionException {
+    impairedLoops.forEach(
+        (producerIndex, loop) ->
+            impairments
+                .get(producerIndex)
+                .forEach(impairment -> loop.scheduleImpairment(impairment, timeNanos)));
     runOnLoops(generator -> generator.startLoad(timeNanos));
   }
 

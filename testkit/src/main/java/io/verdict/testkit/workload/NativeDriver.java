@@ -1,12 +1,14 @@
 package io.verdict.testkit.workload;
 
 import io.verdict.client.RefusedException;
+import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.testkit.history.Event.Call;
+import io.verdict.testkit.workload.Driver.Reply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +22,16 @@ final class NativeDriver implements Driver {
   private final Workload workload;
   private final Map<String, Object> clientConfig;
   private final EventLoop loop;
+  private final Map<String, EventLoop> impairedLoops;
   private final VerdictAdmin admin;
 
-  NativeDriver(Workload workload, String bootstrapServers, EventLoop loop) {
+  /** {@code impairedLoops} replace {@code loop} for their transactional ids. */
+  NativeDriver(
+      Workload workload,
+      String bootstrapServers,
+      EventLoop loop,
+      Map<String, EventLoop> impairedLoops) {
+    this.impairedLoops = impairedLoops;
     this.workload = workload;
     this.loop = loop;
     clientConfig = workload.createClientConfig(bootstrapServers);
@@ -42,7 +51,10 @@ final class NativeDriver implements Driver {
         "transaction.timeout.ms", (int) workload.checkouts().transactionTimeout().toMillis());
     config.putAll(workload.producers().properties());
     return VerdictProducer.openAsync(
-            config, new ByteArraySerializer(), new ByteArraySerializer(), loop)
+            config,
+            new ByteArraySerializer(),
+            new ByteArraySerializer(),
+            impairedLoops.getOrDefault(transactionalId, loop))
         .thenApply(NativeProducer::new);
   }
 

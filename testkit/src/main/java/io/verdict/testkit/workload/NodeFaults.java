@@ -10,6 +10,7 @@ import io.verdict.protocol.message.FaultMessage.InjectFault;
 import io.verdict.testkit.fault.FaultClient;
 import io.verdict.testkit.fault.FaultClient.Reply;
 import io.verdict.testkit.fault.OutageLog;
+import io.verdict.testkit.history.CheckoutSummary;
 import io.verdict.testkit.history.Event;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Follows each node fault of a run to its end, and records the outages that it causes. A node that
@@ -52,7 +54,11 @@ final class NodeFaults {
   }
 
   /** Injects one kind of fault into each node of {@code faults}, and returns when it has ended. */
-  FaultOccurrence injectFaults(String name, Map<Integer, Fault> faults, long durationMillis)
+  FaultOccurrence injectFaults(
+      String name,
+      Map<Integer, Fault> faults,
+      long durationMillis,
+      Predicate<CheckoutSummary> isBystander)
       throws IOException, InterruptedException {
     if (faults.isEmpty()) {
       throw new IOException("The target has no node");
@@ -94,7 +100,8 @@ final class NodeFaults {
         dueEndNanos,
         endNanos,
         electionNanos,
-        Event.NO_CHECKOUT);
+        Event.NO_CHECKOUT,
+        isBystander);
   }
 
   private List<Reply> sendFaults(
@@ -118,6 +125,8 @@ final class NodeFaults {
           } else if (fault instanceof Fault.Partition
               || fault instanceof Fault.Handover
               || fault instanceof Fault.DiskFull
+              || fault instanceof Fault.ReadStall
+              || fault instanceof Fault.Throttle
               || (fault instanceof Fault.FsyncStall stall && stall.stallMillis() == 0)) {
             outages.addPossibleOutage(nodeId, startNanos, endNanos);
           }
@@ -189,7 +198,8 @@ final class NodeFaults {
     for (LastingFault lasting : lastingFaults) {
       Fault fault = lasting.faults().get(nodeId);
       long remainingMillis = NANOSECONDS.toMillis(lasting.endNanos() - runClock.getAsLong());
-      if (fault != null && remainingMillis > 0) {
+      // The shell of a throttle outlives a pause, and is not repeated after a restart.
+      if (fault != null && remainingMillis > 0 && !(fault instanceof Fault.Throttle)) {
         InjectFault request = new InjectFault(lasting.faultId(), fault, remainingMillis);
         List<Reply> replies = client.sendRequests(List.of(nodeId), request);
         if (!downNodeIds.contains(nodeId)) {

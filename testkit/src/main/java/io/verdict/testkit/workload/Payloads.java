@@ -52,6 +52,10 @@ final class Payloads {
     return namePrefix + suffix;
   }
 
+  String createTransactionalId(int producerIndex) {
+    return createName("producer-" + producerIndex);
+  }
+
   /** Returns the idempotency key. */
   String createOrderId(long checkoutId) {
     return namePrefix + checkoutId;

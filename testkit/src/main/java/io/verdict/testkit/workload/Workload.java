@@ -142,13 +142,16 @@ public record Workload(
     // Retention deletes whole segments, so they must be rolled for a long run not to fill the disk.
     topicProperties.putIfAbsent("retention.ms", "90000");
     topicProperties.putIfAbsent("segment.ms", "60000");
+    double timeScale = settings.takeNumber("time.scale", 1, 100);
+    require(timeScale >= 0.01, "time.scale is below 0.01");
+    long durationSeconds = takeSeconds(settings, "duration", "30s", 1).toSeconds();
     Workload workload =
         new Workload(
             Collections.unmodifiableMap(new TreeMap<>(entries)),
             settings.takeInt("seed", 1, 0, Integer.MAX_VALUE),
             settings.takeValue("rate", "1000", RateSchedule::parse),
             takeSeconds(settings, "warmup", "0s", 0),
-            takeSeconds(settings, "duration", "30s", 1),
+            Duration.ofSeconds((long) Math.ceil(durationSeconds * timeScale)),
             settings.takeValue("topics", "", Workload::parseTopicNames).stream()
                 .map(name -> takeTopic(settings, name))
                 .toList(),
@@ -157,7 +160,7 @@ public record Workload(
             takeProducers(settings),
             takeCheckouts(settings),
             takeConsumers(settings),
-            takeFaults(settings));
+            takeFaults(settings, timeScale));
     settings.rejectUnknownKeys();
     workload.checkCombinations();
     return workload;
@@ -268,7 +271,7 @@ public record Workload(
   }
 
   /** An empty value switches off a fault of the extended file. */
-  private static Map<String, FaultSpec> takeFaults(Settings settings) {
+  private static Map<String, FaultSpec> takeFaults(Settings settings, double timeScale) {
     Map<String, FaultSpec> faults = new TreeMap<>();
     for (Map.Entry<String, String> entry : settings.takeProperties("fault.").entrySet()) {
       if (!entry.getValue().isEmpty()) {
@@ -277,7 +280,7 @@ public record Workload(
         require(
             !spec.stopsNodes() || !spec.duration().isZero(),
             "fault." + entry.getKey() + " needs the option 'for'");
-        faults.put(entry.getKey(), spec);
+        faults.put(entry.getKey(), spec.scaleSchedule(timeScale));
       }
     }
     return faults;

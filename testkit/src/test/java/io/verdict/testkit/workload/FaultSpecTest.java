@@ -50,6 +50,16 @@ class FaultSpecTest {
   }
 
   @Test
+  void scalesScheduleAndDuration() throws IOException {
+    Workload workload =
+        Workload.readFile(Path.of("../workloads/degraded-controller"), Map.of("time.scale", "0.1"));
+
+    assertThat(workload.duration()).isEqualTo(Duration.ofSeconds(26));
+    assertThat(workload.faults().get("loss").start()).isEqualTo(Duration.ofSeconds(6));
+    assertThat(workload.faults().get("loss").duration()).isEqualTo(Duration.ofSeconds(3));
+  }
+
+  @Test
   void rejectsCycleOfExtends(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("cycle"), "extends = cycle");
 

@@ -1,0 +1,45 @@
+package io.verdict.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.verdict.testkit.workload.BenchmarkReport;
+import io.verdict.testkit.workload.FaultImpact;
+import io.verdict.testkit.workload.FaultSchedule;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The faults that impair a node or a producer without ending it, and the report about them. */
+class DegradedNodesIT {
+  @Test
+  void commitsEveryCheckoutAndReportsEachFault() throws Exception {
+    try (FaultFixture fixture = FaultFixture.startCluster(3, Map.of())) {
+      BenchmarkReport report =
+          fixture.runWorkload(
+              "checkout",
+              Map.of(
+                  "duration", "14s",
+                  "fault.late", "load-delay percent=50 delay=300ms for=2s at=1s",
+                  "fault.pauses", "load-pause pause=500ms interval=1s for=2s at=4s",
+                  "fault.loss", "packet-loss target=rack:0 percent=20 for=2s at=7s",
+                  "fault.throttle", "throttle target=rack:1 run=100ms period=600ms for=2s at=7s",
+                  "fault.reads", "read-stall target=controllers for=1s at=10s",
+                  "fault.restart", "rolling-restart target=4 interval=0s for=100ms at=12s"),
+              FaultSchedule.NONE);
+      Map<String, FaultImpact> impacts =
+          Maps.uniqueIndex(report.faults().impacts(), FaultImpact::name);
+
+      assertThat(report.outcomes().failed()).isZero();
+      for (String name : List.of("late", "pauses", "reads")) {
+        assertThat(impacts.get(name).all().longestMillis()).as(name).isGreaterThan(300);
+      }
+      FaultImpact late = impacts.get("late");
+      long checkoutCount = late.all().checkoutCount();
+      assertThat(late.bystanders().checkoutCount())
+          .isBetween(checkoutCount / 3, checkoutCount * 2 / 3);
+      assertThat(impacts.get("restart").moves().partitionLeaderChangeCount()).isPositive();
+      assertThat(fixture.readLog(4)).contains("Stopped");
+    }
+  }
+}
