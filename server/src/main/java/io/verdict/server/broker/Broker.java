@@ -64,7 +64,13 @@ public final class Broker {
     TransactionMonitor monitor = new TransactionMonitor(loopContext, config, producers);
     this.context =
         new BrokerContext(
-            loop, config, producers, monitor, this::queueChange, leadersWithMarkers::add);
+            loop,
+            loopContext.cluster(),
+            config,
+            producers,
+            monitor,
+            this::queueChange,
+            leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);
     this.takeovers = new TakeoverQueue(loop, config.maxWaitingBytes());
 

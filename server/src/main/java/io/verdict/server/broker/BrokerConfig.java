@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param inquiryDelay how long a transaction stays open before its shard is asked about it
  * @param producerSilenceTimeout how long a native producer may be silent before its open
  *     transactions are resolved
- * @param recoveredTransactionTimeout the timeout of a transaction whose age is unknown
+ * @param recoveredTransactionTimeout the timeout of a Kafka transaction from a version 1 snapshot,
+ *     which stores none
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
  *     state of fenced epochs is dropped
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional

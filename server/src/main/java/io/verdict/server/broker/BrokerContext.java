@@ -1,13 +1,20 @@
 package io.verdict.server.broker;
 
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.net.EventLoop;
 import java.util.function.Consumer;
 
 /** What the partitions of one event loop share. */
 record BrokerContext(
     EventLoop loop,
+    ClusterView cluster,
     BrokerConfig config,
     ProducerRegistry producers,
     TransactionMonitor monitor,
     Consumer<Partition> changeSink,
-    Consumer<PartitionLeader> markerSink) {}
+    Consumer<PartitionLeader> markerSink) {
+  /** Returns whether every node is known to decode the entries and snapshots of {@code version}. */
+  boolean supportsVersion(int version) {
+    return cluster.getMetadata().getClusterVersion() >= version;
+  }
+}

@@ -19,7 +19,9 @@ sealed interface ControlEntry {
   record Markers(List<TransactionId> committed, List<TransactionId> aborted)
       implements ControlEntry {}
 
-  /** Shortens a long transaction's timeout on a replica that applied its first write late. */
+  /**
+   * Updates a long transaction's timeout, for replicas that apply its first write late or restart.
+   */
   @Tag(2)
   record RemainingTimeout(TransactionId transactionId, int timeoutMillis) implements ControlEntry {}
 

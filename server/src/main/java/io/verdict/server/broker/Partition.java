@@ -6,6 +6,7 @@ import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
@@ -26,6 +27,7 @@ public final class Partition {
   private final Replica replica;
   private final SegmentHeads segmentHeads;
   private final PartitionReader reader;
+  private final WriteFinder writeFinder;
   private final Retention retention;
   private final IdempotentExpiration idempotentExpiration;
   private PartitionState state;
@@ -37,9 +39,6 @@ public final class Partition {
 
   /** Null until current metadata has arrived, so that no default retention is applied. */
   private @Nullable TopicConfig topicConfig;
-
-  /** Entries up to this index were read from disk, so the age of their transactions is unknown. */
-  private long lastRecoveredIndex = Long.MAX_VALUE;
 
   /**
    * A producer without sequence state is admitted only by a check that started after this replica
@@ -54,18 +53,16 @@ public final class Partition {
     this.state = new PartitionState(new byte[0], 0, 0);
     this.segmentHeads = new SegmentHeads(replica);
     this.reader = new PartitionReader(this, replica, segmentHeads);
+    this.writeFinder = new WriteFinder(context.loop(), this, context.config().maxPendingWrites());
     this.retention = new Retention(this, replica, segmentHeads);
     this.idempotentExpiration = new IdempotentExpiration(context.config());
   }
 
   static Partition openPartition(
       BrokerContext context, ReplicaHost host, int groupId, List<ReplicaId> initialVoters) {
-    Partition partition =
-        host.openReplica(
-                groupId, initialVoters, replica -> new Partition(context, replica).new Machine())
-            .getPartition();
-    partition.lastRecoveredIndex = partition.replica.getLastIndex();
-    return partition;
+    return host.openReplica(
+            groupId, initialVoters, replica -> new Partition(context, replica).new Machine())
+        .getPartition();
   }
 
   public int getGroupId() {
@@ -140,6 +137,10 @@ public final class Partition {
                     transaction.getFirstOffset(),
                     TimeUnit.NANOSECONDS.toMillis(nowNanos - transaction.openNanos)))
         .toList();
+  }
+
+  WriteFinder getWriteFinder() {
+    return writeFinder;
   }
 
   PartitionState getState() {
@@ -238,9 +239,7 @@ public final class Partition {
   private void applyWrite(long index, long term, WriteEntry write) {
     long nowNanos = context.loop().getMonotonicNanos();
     PartitionTransaction opened = state.applyWrite(write, term, nowNanos);
-    if (opened != null && index <= lastRecoveredIndex) {
-      opened.limitDeadline(getRecoveredDeadlineNanos());
-    }
+
     PartitionLeader writer = leader;
     if (writer == null || writer.getLeaderEpoch() != term) {
       return;
@@ -259,25 +258,10 @@ public final class Partition {
   }
 
   private void applyControlEntry(ControlEntry entry) {
-    if (entry instanceof ControlEntry.Markers markers) {
-      markers.committed().forEach(id -> state.applyMarker(id, /* committed= */ true));
-      markers.aborted().forEach(id -> state.applyMarker(id, /* committed= */ false));
-    } else if (entry instanceof ControlEntry.RemainingTimeout timeout) {
-      PartitionTransaction transaction = state.findTransaction(timeout.transactionId());
-      if (transaction != null) {
-        transaction.limitDeadline(
-            context.loop().getMonotonicNanos()
-                + TimeUnit.MILLISECONDS.toNanos(timeout.timeoutMillis()));
-      }
-    } else if (entry instanceof ControlEntry.DropProducers drop) {
-      drop.producers().forEach(state::dropProducer);
+    state.applyControlEntry(entry, context.loop().getMonotonicNanos());
+    if (entry instanceof ControlEntry.DropProducers) {
       minCheckId = context.producers().getNextCheckId();
     }
-  }
-
-  private long getRecoveredDeadlineNanos() {
-    return context.loop().getMonotonicNanos()
-        + context.config().recoveredTransactionTimeout().toNanos();
   }
 
   /** The replica's callbacks, kept out of the partition's public methods. */
@@ -298,6 +282,9 @@ public final class Partition {
 
     @Override
     public byte[] createSnapshot() {
+      if (context.supportsVersion(Versions.V2)) {
+        state.enableSnapshotVersion2();
+      }
       return state.createSnapshot();
     }
 
@@ -306,7 +293,9 @@ public final class Partition {
       closeLeader(ErrorCode.NOT_LEADER);
       state =
           new PartitionState(
-              snapshot, context.loop().getMonotonicNanos(), getRecoveredDeadlineNanos());
+              snapshot,
+              context.loop().getMonotonicNanos(),
+              context.config().recoveredTransactionTimeout().toNanos());
       if (snapshot.length > 0) {
         minCheckId = context.producers().getNextCheckId();
       }

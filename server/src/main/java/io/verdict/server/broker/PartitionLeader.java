@@ -159,35 +159,26 @@ final class PartitionLeader {
     } else if (endSequence > previous.nextSequence()) {
       request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
     } else {
-      acknowledgeDuplicate(
-          request,
-          endSequence == previous.nextSequence()
-              ? previous.lastBaseOffset()
-              : WriteCallback.UNKNOWN_OFFSET);
+      answerDuplicate(request, sequence, previous);
     }
   }
 
-  private void acknowledgeDuplicate(WriteRequest request, long baseOffset) {
-    WriteCallback callback =
-        baseOffset != WriteCallback.UNKNOWN_OFFSET || !request.kind().isTransactional()
-            ? request.callback()
-            : (error, unknownOffset) ->
-                request.callback().onComplete(error, findOnlyOffset(request));
+  /** Answers once the producer's earlier writes, which include the original, are on a majority. */
+  private void answerDuplicate(WriteRequest request, long sequence, SequenceState previous) {
+    WriteCallback onApplied =
+        (error, unknownOffset) -> {
+          if (error == ErrorCode.NONE) {
+            DuplicateWrites.answerDuplicate(
+                partition.getWriteFinder(), request, sequence, previous);
+          } else {
+            request.refuse(error);
+          }
+        };
     if (pendingSequences.containsKey(request.getProducerId())) {
-      pendingWrites.add(new PendingWrite(lastWriteIndex, baseOffset, callback));
+      pendingWrites.add(new PendingWrite(lastWriteIndex, WriteCallback.UNKNOWN_OFFSET, onApplied));
     } else {
-      callback.onComplete(ErrorCode.NONE, baseOffset);
+      onApplied.onComplete(ErrorCode.NONE, WriteCallback.UNKNOWN_OFFSET);
     }
-  }
-
-  /** Returns the offset of an applied write if it is the only one of its open transaction. */
-  private long findOnlyOffset(WriteRequest request) {
-    PartitionTransaction transaction = state.findTransaction(request.transactionId());
-    return transaction != null
-            && transaction.status == PartitionTransaction.Status.OPEN
-            && transaction.getBaseOffsets().length == 1
-        ? transaction.getFirstOffset()
-        : WriteCallback.UNKNOWN_OFFSET;
   }
 
   private void appendWrite(WriteRequest request, long sequence, @Nullable SequenceState previous) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionReader {
   private static final int MIN_DISK_READ_BYTES = 64 << 10;
+  private static final int SCAN_READ_BYTES = 256 << 10;
 
   private final Partition partition;
   private final Replica replica;
@@ -97,6 +98,42 @@ public final class PartitionReader {
             range -> extractWrites(range, 0, MIN_DISK_READ_BYTES, onWrites));
   }
 
+  /**
+   * Reads about {@code maxBytes} of applied writes, whatever their outcome, from the one that holds
+   * {@code offset}. Reports null if the read fails.
+   */
+  void readWrites(long offset, int maxBytes, Consumer<@Nullable List<WriteEntry>> callback) {
+    if (partition.isDeleted()) {
+      callback.accept(null);
+      return;
+    }
+    replica
+        .getLog()
+        .readEntriesFromOffset(
+            offset, maxBytes, range -> extractWrites(range, offset, maxBytes, callback));
+  }
+
+  /** Visits the applied writes that overlap a range, and reports whether all could be read. */
+  void scanWrites(
+      long startOffset, long endOffset, Consumer<WriteEntry> visitor, Consumer<Boolean> callback) {
+    readWrites(
+        startOffset,
+        SCAN_READ_BYTES,
+        writes -> {
+          if (writes == null || writes.isEmpty()) {
+            callback.accept(false);
+            return;
+          }
+          writes.stream().filter(write -> write.getBaseOffset() < endOffset).forEach(visitor);
+          long nextOffset = writes.get(writes.size() - 1).getEndOffset();
+          if (nextOffset < endOffset) {
+            scanWrites(nextOffset, endOffset, visitor, callback);
+          } else {
+            callback.accept(true);
+          }
+        });
+  }
+
   private AbortedRange getRecentAbortedRange() {
     return new AbortedRange(partition.getState().abortedBatches, partition.getLastStableOffset());
   }
@@ -127,10 +164,7 @@ public final class PartitionReader {
                 offset, range -> callback.accept(collectBatches(writes, offset, maxBytes, range)));
           }
         };
-    replica
-        .getLog()
-        .readEntriesFromOffset(
-            offset, readBytes, range -> extractWrites(range, offset, readBytes, onWrites));
+    readWrites(offset, readBytes, onWrites);
   }
 
   /**

@@ -2,7 +2,7 @@ package io.verdict.server.broker;
 
 import io.verdict.server.raft.StateMachine;
 
-/** Applies past entries to a past state of a partition. Deadlines are no part of a snapshot. */
+/** Applies past entries to a past state of a partition. */
 final class PartitionReplayer implements StateMachine.Replayer {
   private final PartitionState state;
 
@@ -12,16 +12,10 @@ final class PartitionReplayer implements StateMachine.Replayer {
 
   @Override
   public void applyEntry(long term, byte[] payload) {
-    if (!ControlEntry.isControlEntry(payload)) {
+    if (ControlEntry.isControlEntry(payload)) {
+      state.applyControlEntry(ControlEntry.decodeEntry(payload), 0);
+    } else {
       state.applyWrite(new WriteEntry(payload), term, 0);
-      return;
-    }
-    ControlEntry control = ControlEntry.decodeEntry(payload);
-    if (control instanceof ControlEntry.Markers markers) {
-      markers.committed().forEach(id -> state.applyMarker(id, /* committed= */ true));
-      markers.aborted().forEach(id -> state.applyMarker(id, /* committed= */ false));
-    } else if (control instanceof ControlEntry.DropProducers drop) {
-      drop.producers().forEach(state::dropProducer);
     }
   }
 

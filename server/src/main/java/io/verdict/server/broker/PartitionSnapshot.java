@@ -31,6 +31,11 @@ sealed interface PartitionSnapshot {
       List<byte[]> unstableKeyedWrites)
       implements PartitionSnapshot {
 
+    @Override
+    public Version1 base() {
+      return this;
+    }
+
     long getFirstUnmarkedOffset() {
       return transactions.isEmpty() ? nextOffset : transactions.get(0).baseOffsets()[0];
     }
@@ -40,14 +45,33 @@ sealed interface PartitionSnapshot {
     }
   }
 
+  /**
+   * Adds to each transaction of {@code base} what a restarted replica needs to continue it.
+   *
+   * @param details in the order of the transactions
+   */
+  @Tag(2)
+  record Version2(Version1 base, List<TransactionDetail> details) implements PartitionSnapshot {}
+
+  /**
+   * The part of a transaction that the first format lacks.
+   *
+   * @param timeoutMillis the remaining timeout that the log last stated, or {@link
+   *     PartitionTransaction#UNKNOWN_TIMEOUT}
+   */
+  record TransactionDetail(int timeoutMillis) {}
+
+  /** Returns the part that all formats share. */
+  Version1 base();
+
   /** A transaction and the base offsets of its batches. */
   record Transaction(TransactionId id, boolean isNative, long[] baseOffsets) {}
 
   /** An empty array is the initial state. */
-  static Version1 decodeSnapshot(byte[] data) {
+  static PartitionSnapshot decodeSnapshot(byte[] data) {
     return data.length == 0
         ? new Version1(
             0, -1, List.of(), 0, new long[0], List.of(), new long[0], false, List.of(), List.of())
-        : (Version1) CODEC.decode(data);
+        : CODEC.decode(data);
   }
 }

@@ -1,6 +1,7 @@
 package io.verdict.server.broker;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.PartitionTransaction.Status;
 import java.util.ArrayDeque;
@@ -36,9 +37,18 @@ final class PartitionState {
   private long maxTimestamp;
   private boolean hasExpiredProducers;
 
-  /** Restores {@code snapshotData}, and gives its transactions {@code deadlineNanos}. */
-  PartitionState(byte[] snapshotData, long nowNanos, long deadlineNanos) {
-    PartitionSnapshot.Version1 snapshot = PartitionSnapshot.decodeSnapshot(snapshotData);
+  private boolean usesSnapshotVersion2;
+
+  /**
+   * Restores {@code snapshotData}. The time for which a transaction has been open since the log
+   * last stated its timeout is unknown, and counts as zero, so that it is never aborted early.
+   *
+   * @param fallbackTimeoutNanos applies to a Kafka transaction while its timeout is unknown
+   */
+  PartitionState(byte[] snapshotData, long nowNanos, long fallbackTimeoutNanos) {
+    PartitionSnapshot decoded = PartitionSnapshot.decodeSnapshot(snapshotData);
+    PartitionSnapshot.Version1 snapshot = decoded.base();
+    usesSnapshotVersion2 = decoded instanceof PartitionSnapshot.Version2;
     nextOffset = snapshot.nextOffset();
     maxTimestamp = snapshot.maxTimestamp();
     leaderEpochs = new ArrayDeque<>(snapshot.leaderEpochs());
@@ -46,36 +56,49 @@ final class PartitionState {
     sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
     keyedRecords = new KeyedRecords(snapshot.keyedRecords(), snapshot.unstableKeyedWrites());
     hasExpiredProducers = snapshot.hasExpiredProducers();
-    for (PartitionSnapshot.Transaction stored : snapshot.transactions()) {
-      openTransactions.put(
-          stored.id(),
-          new PartitionTransaction(
-              stored.id(), stored.isNative(), stored.baseOffsets(), nowNanos, deadlineNanos));
+    for (int index = 0; index < snapshot.transactions().size(); index++) {
+      PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
+      PartitionTransaction transaction =
+          new PartitionTransaction(stored.id(), stored.isNative(), stored.baseOffsets(), nowNanos);
+      // A native producer enforces its own timeout, and its failure ends the transaction.
+      transaction.deadlineNanos =
+          nowNanos
+              + (stored.isNative()
+                  ? TimeUnit.MILLISECONDS.toNanos(Limits.MAX_TRANSACTION_TIMEOUT_MILLIS)
+                  : fallbackTimeoutNanos);
+      if (decoded instanceof PartitionSnapshot.Version2 version2) {
+        transaction.restoreDetail(version2.details().get(index), nowNanos);
+      }
+      openTransactions.put(stored.id(), transaction);
     }
   }
 
+  /** Requires that every node can decode that format. */
+  void enableSnapshotVersion2() {
+    usesSnapshotVersion2 = true;
+  }
+
   byte[] createSnapshot() {
-    List<PartitionSnapshot.Transaction> transactions = new ArrayList<>();
-    for (var group : List.of(getOpenTransactions(), getDecidedTransactions())) {
-      for (PartitionTransaction transaction : group) {
-        transactions.add(
-            new PartitionSnapshot.Transaction(
-                transaction.id, transaction.isNative, transaction.getBaseOffsets()));
-      }
-    }
-    transactions.sort(Comparator.comparingLong(transaction -> transaction.baseOffsets()[0]));
-    return PartitionSnapshot.CODEC.encode(
+    List<PartitionTransaction> transactions = new ArrayList<>(getOpenTransactions());
+    transactions.addAll(getDecidedTransactions());
+    transactions.sort(Comparator.comparingLong(PartitionTransaction::getFirstOffset));
+    PartitionSnapshot.Version1 base =
         new PartitionSnapshot.Version1(
             nextOffset,
             maxTimestamp,
             List.copyOf(leaderEpochs),
             abortedBatches.getStartOffset(),
             abortedBatches.encodeDeltas(),
-            transactions,
+            transactions.stream().map(PartitionTransaction::toStoredForm).toList(),
             sequences.encodeTable(),
             hasExpiredProducers,
             keyedRecords.listRecords(),
-            keyedRecords.listUnstableWrites().stream().map(WriteEntry::getPayload).toList()));
+            keyedRecords.listUnstableWrites().stream().map(WriteEntry::getPayload).toList());
+    return PartitionSnapshot.CODEC.encode(
+        usesSnapshotVersion2
+            ? new PartitionSnapshot.Version2(
+                base, transactions.stream().map(PartitionTransaction::toStoredDetail).toList())
+            : base);
   }
 
   /**
@@ -142,10 +165,10 @@ final class PartitionState {
       }
       return null;
     }
-    long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(write.getTimeoutMillis());
+
     boolean isNative = write.getKind() == WriteKind.NATIVE;
-    transaction =
-        new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos, deadlineNanos);
+    transaction = new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos);
+    transaction.applyTimeout(write.getTimeoutMillis(), nowNanos);
     transaction.sizeBytes = write.getBatchSize();
     openTransactions.put(id, transaction);
     return transaction;
@@ -165,7 +188,21 @@ final class PartitionState {
     return transaction;
   }
 
-  void applyMarker(TransactionId id, boolean committed) {
+  void applyControlEntry(ControlEntry entry, long nowNanos) {
+    if (entry instanceof ControlEntry.Markers markers) {
+      markers.committed().forEach(id -> applyMarker(id, /* committed= */ true));
+      markers.aborted().forEach(id -> applyMarker(id, /* committed= */ false));
+    } else if (entry instanceof ControlEntry.RemainingTimeout timeout) {
+      PartitionTransaction transaction = findTransaction(timeout.transactionId());
+      if (transaction != null) {
+        transaction.applyTimeout(timeout.timeoutMillis(), nowNanos);
+      }
+    } else if (entry instanceof ControlEntry.DropProducers drop) {
+      drop.producers().forEach(this::dropProducer);
+    }
+  }
+
+  private void applyMarker(TransactionId id, boolean committed) {
     PartitionTransaction transaction = decidedTransactions.remove(id);
     if (transaction == null) {
       transaction = openTransactions.remove(id);

@@ -2,9 +2,12 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /** A transaction that has records in a partition, and no marker yet. */
 final class PartitionTransaction {
+  static final int UNKNOWN_TIMEOUT = -1;
+
   final TransactionId id;
 
   /** Native producers send pings, and name their participants in the commit request. */
@@ -19,6 +22,9 @@ final class PartitionTransaction {
   /** The size of the batches applied since then. */
   long sizeBytes;
 
+  /** The remaining timeout that the log last stated. */
+  private int loggedTimeoutMillis = UNKNOWN_TIMEOUT;
+
   private long[] baseOffsets;
   private int batchCount;
 
@@ -29,14 +35,12 @@ final class PartitionTransaction {
     ABORTED
   }
 
-  PartitionTransaction(
-      TransactionId id, boolean isNative, long[] baseOffsets, long openNanos, long deadlineNanos) {
+  PartitionTransaction(TransactionId id, boolean isNative, long[] baseOffsets, long openNanos) {
     this.id = id;
     this.isNative = isNative;
     this.baseOffsets = baseOffsets;
     this.batchCount = baseOffsets.length;
     this.openNanos = openNanos;
-    this.deadlineNanos = deadlineNanos;
   }
 
   long getFirstOffset() {
@@ -54,7 +58,31 @@ final class PartitionTransaction {
     baseOffsets[batchCount++] = baseOffset;
   }
 
-  void limitDeadline(long maxDeadlineNanos) {
-    deadlineNanos = Math.min(deadlineNanos, maxDeadlineNanos);
+  boolean hasKnownTimeout() {
+    return loggedTimeoutMillis != UNKNOWN_TIMEOUT;
+  }
+
+  /**
+   * Applies a remaining timeout from the log. Each is an upper bound, however late it is applied.
+   */
+  void applyTimeout(int timeoutMillis, long nowNanos) {
+    long maxDeadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    deadlineNanos =
+        hasKnownTimeout() ? Math.min(deadlineNanos, maxDeadlineNanos) : maxDeadlineNanos;
+    loggedTimeoutMillis = timeoutMillis;
+  }
+
+  PartitionSnapshot.Transaction toStoredForm() {
+    return new PartitionSnapshot.Transaction(id, isNative, getBaseOffsets());
+  }
+
+  PartitionSnapshot.TransactionDetail toStoredDetail() {
+    return new PartitionSnapshot.TransactionDetail(loggedTimeoutMillis);
+  }
+
+  void restoreDetail(PartitionSnapshot.TransactionDetail detail, long nowNanos) {
+    if (detail.timeoutMillis() != UNKNOWN_TIMEOUT) {
+      applyTimeout(detail.timeoutMillis(), nowNanos);
+    }
   }
 }

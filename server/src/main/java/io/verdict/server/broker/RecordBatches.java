@@ -1,11 +1,14 @@
 package io.verdict.server.broker;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +105,26 @@ public final class RecordBatches {
       buffer.putLong(MAX_TIMESTAMP, maxTimestamp).putInt(CRC, computeChecksum(batch));
     }
     return null;
+  }
+
+  /**
+   * Returns whether two valid batches have the same keys, values and headers. Timestamps may
+   * differ, because kafkajs assigns new ones to a retry.
+   */
+  static boolean haveSameRecords(ByteBuffer first, ByteBuffer second) {
+    return first.getInt(RECORD_COUNT) == second.getInt(RECORD_COUNT)
+        && (sliceChecksummedBytes(first).equals(sliceChecksummedBytes(second))
+            || Iterables.elementsEqual(listContents(first), listContents(second)));
+  }
+
+  private static ByteBuffer sliceChecksummedBytes(ByteBuffer batch) {
+    return batch.slice(ATTRIBUTES, batch.limit() - ATTRIBUTES);
+  }
+
+  private static Iterable<SimpleRecord> listContents(ByteBuffer batch) {
+    return Iterables.transform(
+        MemoryRecords.readableRecords(batch).records(),
+        record -> new SimpleRecord(0, record.key(), record.value(), record.headers()));
   }
 
   static int computeChecksum(byte[] batch) {

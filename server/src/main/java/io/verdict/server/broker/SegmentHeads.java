@@ -112,7 +112,8 @@ final class SegmentHeads {
       long baseIndex, Consumer<PartitionSnapshot.@Nullable Version1> callback) {
     readState(
         baseIndex,
-        data -> callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data)));
+        data ->
+            callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data).base()));
   }
 
   private void readState(long baseIndex, Consumer<byte @Nullable []> callback) {

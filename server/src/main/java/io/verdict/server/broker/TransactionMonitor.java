@@ -124,7 +124,9 @@ final class TransactionMonitor {
     if (watch.inquiryCount >= UNANSWERED_INQUIRY_COUNT) {
       watch.leader.confirmOpen(watch.transaction);
     }
-    if (watch.abortReason == null && nowNanos >= watch.timeoutReplicationNanos) {
+    if (watch.abortReason == null
+        && watch.transaction.hasKnownTimeout()
+        && nowNanos >= watch.timeoutReplicationNanos) {
       watch.timeoutReplicationNanos = nowNanos + TIMEOUT_REPLICATION_NANOS;
       long remainingMillis =
           TimeUnit.NANOSECONDS.toMillis(watch.transaction.deadlineNanos - nowNanos);

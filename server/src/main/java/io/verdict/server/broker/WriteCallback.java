@@ -6,7 +6,7 @@ import io.verdict.protocol.ErrorCode;
 @FunctionalInterface
 public interface WriteCallback {
 
-  /** The base offset of a refused write, or of a duplicate whose offset is no longer known. */
+  /** The base offset of a refused write, or of a duplicate whose original can no longer be read. */
   long UNKNOWN_OFFSET = -1;
 
   /**

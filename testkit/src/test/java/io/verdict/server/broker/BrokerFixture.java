@@ -9,6 +9,8 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.testkit.simulator.Simulator;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -61,6 +63,7 @@ final class BrokerFixture {
     List<ReplicaId> voters =
         Arrays.stream(nodeIds).mapToObj(id -> new ReplicaId(id, id + 1)).toList();
     publishChanges(
+        new MetadataDelta.SetClusterSettings(Versions.LATEST, Timing.DEFAULT),
         new MetadataDelta.SetTopic(
             new TopicMetadata(TOPIC_ID, topicName, new int[] {GROUP_ID}, topicConfigs)),
         new MetadataDelta.SetReplicas(new int[] {GROUP_ID}, nodeIds, nodeIds, voters));

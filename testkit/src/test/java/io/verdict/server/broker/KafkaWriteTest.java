@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -46,11 +47,65 @@ class KafkaWriteTest {
     assertThat(appendIdempotent(0, 2, "c")).isEqualTo(new Result(ErrorCode.NONE, 2));
     fixture.changeLeader(1);
     assertThat(appendIdempotent(0, 2, "c")).isEqualTo(new Result(ErrorCode.NONE, 2));
-    assertThat(appendIdempotent(0, 0, "a", "b")).isEqualTo(new Result(ErrorCode.NONE, -1));
+    assertThat(appendIdempotent(0, 0, "a", "b")).isEqualTo(new Result(ErrorCode.NONE, 0));
     assertThat(appendIdempotent(1, 3, "d").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
     assertThat(appendIdempotent(1, 0, "d")).isEqualTo(new Result(ErrorCode.NONE, 3));
     assertThat(appendIdempotent(0, 3, "e").error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
     assertThat(fixture.readValues()).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void refusesOtherRecordsUnderUsedSequences() {
+    appendIdempotent(0, 0, "a", "b", "c");
+    appendIdempotent(0, 3, "d");
+
+    assertThat(
+            List.of(
+                appendIdempotent(0, 0, "a"),
+                appendIdempotent(0, 1, "new"),
+                appendIdempotent(0, 2, "c", "d"),
+                appendIdempotent(0, 0, "a", "new", "c"),
+                appendIdempotent(0, 3, "new")))
+        .containsOnly(new Result(ErrorCode.OUT_OF_ORDER_WRITE, -1));
+    assertThat(appendTransactional(0, 0, "e")).isEqualTo(new Result(ErrorCode.NONE, 4));
+    assertThat(appendTransactional(0, 0, "new").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
+  }
+
+  @Test
+  void retryWithNewTimestampsReportsTheOriginalOffsetFromDisk() {
+    appendBatch(BrokerFixture.createBatch("other"));
+    appendIdempotent(0, 0, "a");
+    for (int index = 0; index < 1_000; index++) {
+      appendBatch(BrokerFixture.createBatch("other"));
+    }
+    appendIdempotent(0, 1, "b");
+    fixture.restartAllNodes();
+
+    SimpleRecord retried = new SimpleRecord(99, null, encodeText("a"));
+    assertThat(
+            appendBatch(
+                toBytes(
+                    MemoryRecords.withIdempotentRecords(
+                        Compression.gzip().build(), 5, (short) 0, 0, retried))))
+        .isEqualTo(new Result(ErrorCode.NONE, 1));
+  }
+
+  @Test
+  void transactionKeepsItsRemainingTimeoutInSnapshots() {
+    appendTransactional(0, 0, "a");
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      fixture.runForMillis(16_000);
+      // These cause checkpoints, so that the recovery replays no entry with the timeout.
+      for (int index = 0; index < 100; index++) {
+        appendBatch(BrokerFixture.createBatch("x".repeat(10_000)));
+      }
+      fixture.restartAllNodes();
+    }
+    fixture.runForMillis(6_000);
+    assertThat(fixture.shard.outcomes).isEmpty();
+
+    fixture.runForMillis(12_000);
+    assertThat(fixture.shard.abortReasons.values()).containsExactly(AbortReason.TIMED_OUT);
   }
 
   @Test
@@ -64,7 +119,7 @@ class KafkaWriteTest {
         .isEqualTo(new Result(ErrorCode.NONE, 0));
     assertThat(appendIdempotent(0, 1, "c")).isEqualTo(new Result(ErrorCode.NONE, 2));
     assertThat(appendIdempotent(0, Integer.MAX_VALUE, "a", "b"))
-        .isEqualTo(new Result(ErrorCode.NONE, -1));
+        .isEqualTo(new Result(ErrorCode.NONE, 0));
   }
 
   @Test

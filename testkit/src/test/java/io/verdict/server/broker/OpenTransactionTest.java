@@ -167,10 +167,26 @@ class OpenTransactionTest {
   }
 
   @Test
-  void resolvesTransactionRecoveredFromDiskWithinFiveSeconds() {
+  void transactionOfLiveProducerSurvivesRestartsUntilItsTimeout() {
+    TransactionId id = producer.writeValues("a").transactionId();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      fixture.changeLeader((nodeId + 1) % 3);
+      fixture.restartNode(nodeId);
+      producer.pingForMillis(10_000);
+    }
+    fixture.restartAllNodes();
+    producer.pingForMillis(28_000);
+    assertThat(shard.outcomes).isEmpty();
+
+    producer.pingForMillis(8_000);
+    assertThat(shard.abortReasons).isEqualTo(Map.of(id, AbortReason.TIMED_OUT));
+  }
+
+  @Test
+  void resolvesRecoveredTransactionOfLostProducerWithinFiveSeconds() {
     TransactionId id = producer.writeValues("a").transactionId();
     fixture.restartAllNodes();
-    producer.pingForMillis(5_000);
+    fixture.runForMillis(5_000);
     assertThat(shard.outcomes).isEqualTo(Map.of(id, false));
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(1);
   }

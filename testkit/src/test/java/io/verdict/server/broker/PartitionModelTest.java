@@ -181,7 +181,8 @@ class PartitionModelTest {
         } else if (response.error() == ErrorCode.NONE) {
           // Committing an abandoned write's transaction has no effect: it is already aborted.
           pendingSequences.remove(sequence);
-          offsetsBySequence.merge(sequence, response.baseOffset(), Math::max);
+          assertThat(offsetsBySequence.put(sequence, response.baseOffset()))
+              .isIn(null, response.baseOffset());
           if (offsetsBySequence.containsKey(sequence ^ 1)) {
             decideTransaction(sequence, random.nextInt(10) > 0);
           }
@@ -203,9 +204,7 @@ class PartitionModelTest {
           (sequence, offset) -> {
             if (fixture.shard.outcomes.getOrDefault(getTransactionId(sequence), false)) {
               expected.add(getValue(sequence));
-              if (offset != WriteCallback.UNKNOWN_OFFSET) {
-                assertThat(values).containsEntry(offset, getValue(sequence));
-              }
+              assertThat(values).containsEntry(offset, getValue(sequence));
             }
           });
       assertThat(

@@ -54,6 +54,22 @@ class WritePathTest {
   }
 
   @Test
+  void duplicatesOfATransactionWithManyBatchesHaveTheirOffsets() {
+    TransactionId id = new TransactionId(7, 1, 0, 0);
+    List<Write> writes =
+        IntStream.range(0, 400)
+            .mapToObj(index -> new Write(GROUP_ID, id, index, 0, 60_000, createBatch("a", "b")))
+            .toList();
+    List<WriteResponse> expected = writes.stream().map(producer::sendAndWait).toList();
+    fixture.changeLeader(1);
+
+    writes.forEach(producer::sendMessage);
+    fixture.runUntil(() -> producer.getConnection().responses.size() == writes.size());
+
+    assertThat(producer.getConnection().responses).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
   void detectsDuplicateAfterMarkerFailoverAndPowerLoss() {
     Write first = producer.commitValues("a", "b");
     Write second = producer.commitValues("c");
@@ -63,7 +79,7 @@ class WritePathTest {
         .isEqualTo(new WriteResponse(GROUP_ID, 1, ErrorCode.NONE, 2));
     fixture.restartAllNodes();
     assertThat(producer.sendAndWait(first))
-        .isEqualTo(new WriteResponse(GROUP_ID, 0, ErrorCode.NONE, -1));
+        .isEqualTo(new WriteResponse(GROUP_ID, 0, ErrorCode.NONE, 0));
     assertThat(fixture.readValues()).containsExactly("a", "b", "c");
   }
 

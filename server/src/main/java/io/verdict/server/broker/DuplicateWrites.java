@@ -1,0 +1,50 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a write whose sequence numbers are already taken by applied writes of its producer. */
+final class DuplicateWrites {
+  private DuplicateWrites() {}
+
+  /**
+   * Reports the offset of the write that {@code request} repeats, or refuses it if there is none.
+   *
+   * @param sequence the request's first sequence, which lies in the run of {@code state}
+   */
+  static void answerDuplicate(
+      WriteFinder finder, WriteRequest request, long sequence, SequenceState state) {
+    WriteKind kind = request.kind();
+    WriteCallback callback = request.callback();
+    if (kind == WriteKind.NATIVE && sequence + 1 == state.nextSequence()) {
+      callback.onComplete(ErrorCode.NONE, state.lastBaseOffset());
+      return;
+    }
+    finder.findWrite(
+        request.getProducerId(),
+        state.lastBaseOffset() + 1,
+        write ->
+            write.getKind() == kind
+                && write.getEpoch() == state.epoch()
+                && write.getSequence() <= sequence,
+        kind == WriteKind.NATIVE
+            ? (original, isComplete) ->
+                callback.onComplete(
+                    ErrorCode.NONE,
+                    original == null ? WriteCallback.UNKNOWN_OFFSET : original.getBaseOffset())
+            : (original, isComplete) -> verifyKafkaBatch(request, sequence, original, isComplete));
+  }
+
+  /** Some Kafka clients give the sequences of a failed request to other records. */
+  private static void verifyKafkaBatch(
+      WriteRequest request, long sequence, @Nullable WriteEntry original, boolean isComplete) {
+    if (original != null
+        && original.getSequence() == sequence
+        && RecordBatches.haveSameRecords(original.getBatch(), ByteBuffer.wrap(request.batch()))) {
+      request.callback().onComplete(ErrorCode.NONE, original.getBaseOffset());
+    } else {
+      request.refuse(isComplete ? ErrorCode.OUT_OF_ORDER_WRITE : ErrorCode.OVERLOADED);
+    }
+  }
+}
