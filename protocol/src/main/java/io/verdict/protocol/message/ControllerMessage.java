@@ -137,6 +137,19 @@ public sealed interface ControllerMessage extends Message {
   @Tag(14)
   record PollResponse(long requestNanos, int intervalMillis) implements ControllerMessage {}
 
+  /**
+   * Tells a controller what one event loop of a broker measures.
+   *
+   * @param diskStallNanos how long the broker's disk has made no progress, or 0 if that is usual
+   * @param lossPerMille the share of its packets that are retransmissions
+   */
+  @Tag(30)
+  record ServiceReport(List<PeerMeasurement> peers, long diskStallNanos, int lossPerMille)
+      implements ControllerMessage, NodeOnly {}
+
+  /** The median round trip to a broker that shares a partition with the sender. */
+  record PeerMeasurement(int nodeId, long roundTripNanos, boolean silent) {}
+
   /** Asks any node whose metadata has reached {@code minMetadataVersion} for the ACLs and users. */
   @Tag(20)
   record DescribeAccess(long requestId, long minMetadataVersion) implements ControllerMessage {}

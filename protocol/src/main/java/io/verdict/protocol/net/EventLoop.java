@@ -29,6 +29,11 @@ public interface EventLoop extends Clock, Executor {
 
   RandomGenerator getRandom();
 
+  /** Returns the counters of all of this host's connections, where the platform has them. */
+  default PacketCounts getPacketCounts() {
+    return PacketCounts.UNKNOWN;
+  }
+
   /**
    * Opens a connection to the remote event loop that owns {@code groupId}, which is the loop with
    * index {@code GroupIds.getLoopIndex(groupId, loopCount)}. The handler is never called from

@@ -13,6 +13,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.Credentials;
 import java.security.SecureRandom;
@@ -90,6 +91,11 @@ public final class NettyLoop implements EventLoop {
   @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis() + network.getWallClockOffsetMillis();
+  }
+
+  @Override
+  public PacketCounts getPacketCounts() {
+    return TcpStatistics.readCounts();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.verdict.protocol.timing;
 
+import io.verdict.protocol.net.TransportRules;
+
 /** The timeouts of replication, and of the leadership of partitions. */
 public record ReplicationTiming(Timing timing) {
   /** Returns the interval of the probes between replicas, which adds to every detection time. */
@@ -28,6 +30,51 @@ public record ReplicationTiming(Timing timing) {
   /** Returns the silence after which a controller, without witnesses, declares a broker down. */
   public long getBrokerTimeoutNanos() {
     return 5 * getHeartbeatIntervalNanos();
+  }
+
+  /** Returns how often a broker repeats its measurements while they do not change. */
+  public long getReportIntervalNanos() {
+    return getBrokerTimeoutNanos();
+  }
+
+  /** Returns how long a broker must run well before it has reconnected and been measured. */
+  public long getSettleNanos() {
+    return 3 * getBrokerTimeoutNanos();
+  }
+
+  /** Returns how long a controller that has started, or was cut off, waits for the brokers. */
+  public long getReconnectGraceNanos() {
+    return Math.max(TransportRules.HANDSHAKE_TIMEOUT_NANOS, getSettleNanos());
+  }
+
+  /** Returns for how long the pauses of healthy brokers extend the timeouts of all. */
+  public long getPauseMemoryNanos() {
+    return 10 * getBrokerTimeoutNanos();
+  }
+
+  /** Returns how long a follower may be silent and still count towards its leader's quorum. */
+  public long getContactTimeoutNanos() {
+    return 3 * timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long a leader's disk, or its commit index, may make no progress. */
+  public long getStallTimeoutNanos() {
+    return 2 * getContactTimeoutNanos();
+  }
+
+  /** Returns how long an appointee may lack a quorum: it fences, fetches, syncs and commits. */
+  public long getQuorumTimeoutNanos() {
+    return 4 * timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long an appointee waits for entries before it asks another replica. */
+  public long getFetchTimeoutNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
+  /** Returns the fsync time at which a broker is unfit to lead, even if others are as slow. */
+  public long getSyncTimeoutNanos() {
+    return 4 * timing.getDurableResponseNanos();
   }
 
   /** Returns how long a broker's fsync or read may take; a few stalls may follow each other. */

@@ -8,15 +8,18 @@ import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.ReplicationTiming;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +31,6 @@ import org.slf4j.LoggerFactory;
 final class BrokerLiveness {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLiveness.class);
 
-  /**
-   * How long after its start, or after being cut off, a controller waits for brokers to connect.
-   */
-  private static final long RECONNECT_GRACE_NANOS = SECONDS.toNanos(5);
-
-  private static final long GAP_WINDOW_NANOS = SECONDS.toNanos(10);
   private static final long PROBE_RETRY_NANOS = MILLISECONDS.toNanos(20);
   private static final int MAX_PROBE_COUNT = 5;
 
@@ -48,7 +45,9 @@ final class BrokerLiveness {
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final Runnable changeListener;
-  private final long heartbeatIntervalNanos;
+  private final ReplicationTiming timing;
+  private final long preferredLeaderDelayNanos;
+  private final long reconnectGraceNanos;
   private final long minTimeoutNanos;
   private final long startNanos;
   private final Map<Integer, BrokerSession> sessions = new TreeMap<>();
@@ -59,18 +58,26 @@ final class BrokerLiveness {
   private long gapWindowStartNanos;
 
   // The first and the last time at which most brokers were silent together.
-  private long isolationStartNanos = -RECONNECT_GRACE_NANOS;
-  private long isolationEndNanos = -RECONNECT_GRACE_NANOS;
+  private long isolationStartNanos;
+  private long isolationEndNanos;
 
   private long nextConflictWarningNanos;
 
   BrokerLiveness(
-      EventLoop loop, ClusterMetadata metadata, ControllerConfig config, Runnable changeListener) {
+      EventLoop loop,
+      ClusterMetadata metadata,
+      ControllerConfig config,
+      ReplicationTiming timing,
+      Runnable changeListener) {
     this.loop = loop;
     this.metadata = metadata;
     this.changeListener = changeListener;
-    heartbeatIntervalNanos = config.heartbeatInterval().toNanos();
-    minTimeoutNanos = config.brokerTimeout().toNanos();
+    this.timing = timing;
+    preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
+    reconnectGraceNanos = timing.getReconnectGraceNanos();
+    isolationStartNanos = -reconnectGraceNanos;
+    isolationEndNanos = -reconnectGraceNanos;
+    minTimeoutNanos = timing.getBrokerTimeoutNanos();
     startNanos = loop.getActiveNanos();
   }
 
@@ -80,7 +87,7 @@ final class BrokerLiveness {
       return session.status;
     }
     long nowNanos = loop.getActiveNanos();
-    return nowNanos - startNanos < RECONNECT_GRACE_NANOS || isPossiblyIsolated(nowNanos)
+    return nowNanos - startNanos < reconnectGraceNanos || isPossiblyIsolated(nowNanos)
         ? Status.UNKNOWN
         : Status.DOWN;
   }
@@ -103,6 +110,13 @@ final class BrokerLiveness {
     return sessions.values().stream().filter(BrokerSession::isUp).toList();
   }
 
+  List<Impairment> listImpairments() {
+    return listUpSessions().stream()
+        .flatMap(
+            session -> Stream.ofNullable(session.service.getImpairment(session.identity.nodeId())))
+        .toList();
+  }
+
   int countUpBrokers() {
     return listUpSessions().size();
   }
@@ -110,7 +124,7 @@ final class BrokerLiveness {
   boolean isHealthyFor(int nodeId, long durationNanos) {
     BrokerSession session = sessions.get(nodeId);
     return session != null
-        && session.isHealthy()
+        && session.isFitToLead()
         && loop.getActiveNanos() - session.healthySinceNanos >= durationNanos;
   }
 
@@ -118,7 +132,9 @@ final class BrokerLiveness {
   boolean isAnyBrokerLate() {
     long nowNanos = loop.getActiveNanos();
     return listUpSessions().stream()
-        .anyMatch(session -> nowNanos - session.lastHeartbeatNanos > 2 * heartbeatIntervalNanos);
+        .anyMatch(
+            session ->
+                nowNanos - session.lastHeartbeatNanos > 2 * timing.getHeartbeatIntervalNanos());
   }
 
   /** Gives brokers time to reconnect to a controller that was cut off until it was elected. */
@@ -141,10 +157,15 @@ final class BrokerLiveness {
       warnOfConflict(session, heartbeat, nowNanos);
       return;
     } else {
-      session = new BrokerSession(identity, heartbeat);
+      session =
+          new BrokerSession(
+              identity, heartbeat, new ServiceRecord(timing, preferredLeaderDelayNanos));
       sessions.put(identity.nodeId(), session);
     }
     boolean changed = !session.isUp() || !session.heartbeat.equals(heartbeat);
+    if (!session.isUp()) {
+      session.upSinceNanos = nowNanos;
+    }
     if (!session.isHealthy()) {
       session.healthySinceNanos = nowNanos;
     }
@@ -181,7 +202,7 @@ final class BrokerLiveness {
 
   void updateStatuses() {
     long nowNanos = loop.getActiveNanos();
-    if (nowNanos - gapWindowStartNanos > GAP_WINDOW_NANOS) {
+    if (nowNanos - gapWindowStartNanos > timing.getPauseMemoryNanos()) {
       gapWindowStartNanos = nowNanos;
       previousMaxGapNanos = maxGapNanos;
       maxGapNanos = 0;
@@ -228,8 +249,8 @@ final class BrokerLiveness {
   }
 
   private boolean isPossiblyIsolated(long nowNanos) {
-    return nowNanos - isolationEndNanos < RECONNECT_GRACE_NANOS
-        && nowNanos - isolationStartNanos < RECONNECT_GRACE_NANOS;
+    return nowNanos - isolationEndNanos < reconnectGraceNanos
+        && nowNanos - isolationStartNanos < reconnectGraceNanos;
   }
 
   /** Tells a closed connection from an ended process, by connecting to the broker's address. */

@@ -9,6 +9,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.LoopContext;
 import java.time.Duration;
@@ -35,17 +36,14 @@ public final class BrokerRegistration {
    * @param address where other nodes and clients reach this broker
    */
   public BrokerRegistration(
-      LoopContext context,
-      LogStore logStore,
-      Address address,
-      @Nullable String rack,
-      ControllerConfig config) {
+      LoopContext context, LogStore logStore, Address address, @Nullable String rack) {
     this.context = context;
     this.logStore = logStore;
     this.address = address;
     this.rack = rack;
-    diskStallTimeoutNanos = config.diskStallTimeout().toNanos();
-    context.loop().scheduleRepeating(config.heartbeatInterval().toNanos(), this::sendHeartbeats);
+    ReplicationTiming timing = new ReplicationTiming(context.cluster().getTiming());
+    diskStallTimeoutNanos = timing.getSyncTimeoutNanos();
+    context.loop().scheduleRepeating(timing.getHeartbeatIntervalNanos(), this::sendHeartbeats);
     context
         .cluster()
         .addListener(

@@ -1,13 +1,20 @@
 package io.verdict.server.controller;
 
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
+import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one controller has heard from the latest run of one broker. */
 final class BrokerSession {
+  record ReceivedReport(ServiceReport report, long receiveNanos) {}
+
   final NodeIdentity identity;
+  final ServiceRecord service;
+  final Map<Integer, ReceivedReport> reportsByLoopIndex = new TreeMap<>();
   BrokerHeartbeat heartbeat;
   long lastHeartbeatNanos;
 
@@ -19,10 +26,13 @@ final class BrokerSession {
 
   BrokerLiveness.Status status = BrokerLiveness.Status.UNKNOWN;
 
+  long upSinceNanos;
+
   /** When the broker last came up, or was last seen unfit to lead. */
   long healthySinceNanos;
 
-  BrokerSession(NodeIdentity identity, BrokerHeartbeat heartbeat) {
+  BrokerSession(NodeIdentity identity, BrokerHeartbeat heartbeat, ServiceRecord service) {
+    this.service = service;
     this.identity = identity;
     this.heartbeat = heartbeat;
   }
@@ -31,6 +41,11 @@ final class BrokerSession {
     return status == BrokerLiveness.Status.UP;
   }
 
+  boolean isFitToLead() {
+    return isHealthy() && !service.isDemoted();
+  }
+
+  /** Returns whether the broker is fit to lead by its own account. */
   boolean isHealthy() {
     return isUp() && !heartbeat.diskImpaired() && !heartbeat.shuttingDown();
   }

@@ -10,10 +10,12 @@ import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.ControllerMessage.BrokerReachability;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.message.ControllerMessage.Poll;
+import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -36,7 +38,9 @@ public final class Controller {
   private final LoopContext context;
   private final ControllerConfig config;
   private final MetadataState state = new MetadataState();
+  private final ReplicationTiming timing;
   private final BrokerLiveness liveness;
+  private final ImpairmentDetector impairments;
   private final MetadataPublisher publisher;
   private final Consumer<Replica> leadershipListener;
   private final Replica replica;
@@ -59,7 +63,9 @@ public final class Controller {
     this.context = context;
     this.config = config;
     EventLoop loop = context.loop();
-    liveness = new BrokerLiveness(loop, state.getImage(), config, this::onLivenessChange);
+    timing = new ReplicationTiming(context.cluster().getTiming());
+    liveness = new BrokerLiveness(loop, state.getImage(), config, timing, this::onLivenessChange);
+    impairments = new ImpairmentDetector(loop, liveness, timing, this::onLivenessChange);
     publisher =
         new MetadataPublisher(
             loop, state.getImage(), leaderships, context.authorizer().getPolicy());
@@ -84,6 +90,7 @@ public final class Controller {
     dispatcher.register(Subscribe.class, publisher::onSubscribe);
     dispatcher.register(Poll.class, publisher::onPoll);
     dispatcher.register(BrokerHeartbeat.class, liveness::onHeartbeat);
+    dispatcher.register(ServiceReport.class, impairments::onReport);
     dispatcher.register(AdminRequest.class, this::onAdminRequest);
     dispatcher.register(
         PartitionReports.class,
@@ -189,7 +196,8 @@ public final class Controller {
               liveness,
               new ClusterSettingsPlanner(
                   context.cluster(), state.getImage(), config.maxClusterVersion()),
-              config);
+              config,
+              timing);
       leadershipListener.accept(ownReplica);
     }
 

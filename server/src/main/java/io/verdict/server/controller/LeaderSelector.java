@@ -10,6 +10,7 @@ import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.ReplicationTiming;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -28,10 +29,8 @@ import org.slf4j.LoggerFactory;
 final class LeaderSelector {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSelector.class);
 
-  /** A broker that came up more recently has probably not reconnected or caught up yet. */
-  private static final long SETTLE_NANOS = SECONDS.toNanos(3);
-
   private static final long MAX_QUORUM_BACKOFF_NANOS = SECONDS.toNanos(8);
+  private static final int FIRST_RETURN_COUNT = 4;
   private static final int MAX_PLANNED_MOVES_PER_BROKER = 32;
 
   /**
@@ -45,6 +44,7 @@ final class LeaderSelector {
     LEADER_RESTARTED,
     LEADER_SHUTTING_DOWN,
     DISK_IMPAIRED,
+    LEADER_DEMOTED,
     NO_QUORUM,
     REASSIGNMENT,
     PREFERRED_LEADER
@@ -57,6 +57,7 @@ final class LeaderSelector {
   private final BrokerLiveness liveness;
   private final PartitionStates states;
   private final long preferredLeaderDelayNanos;
+  private final long settleNanos;
   private final Int2IntCounterMap leaderCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
   private long nextReturnNanos;
@@ -67,11 +68,13 @@ final class LeaderSelector {
       ClusterMetadata metadata,
       BrokerLiveness liveness,
       PartitionStates states,
-      ControllerConfig config) {
+      ControllerConfig config,
+      ReplicationTiming timing) {
     this.clock = clock;
     this.metadata = metadata;
     this.liveness = liveness;
     this.states = states;
+    settleNanos = timing.getSettleNanos();
     preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
   }
 
@@ -128,6 +131,10 @@ final class LeaderSelector {
     }
     if (leader.heartbeat.diskImpaired()) {
       return appointBest(partition, Reason.DISK_IMPAIRED, this::isSettled);
+    }
+    if (leader.service.isDemoted()) {
+      return appointBest(
+          partition, Reason.LEADER_DEMOTED, nodeId -> isReadyToLead(partition, nodeId));
     }
     PartitionReport report = states.getCurrentReport(partition);
     if (report != null && !report.serving()) {
@@ -188,10 +195,14 @@ final class LeaderSelector {
       BrokerSession broker = liveness.getUpSession(nodeId);
       if (broker != null
           && liveness.isHealthyFor(
-              nodeId, leaderIsLeaving ? SETTLE_NANOS : preferredLeaderDelayNanos)
+              nodeId, leaderIsLeaving ? settleNanos : preferredLeaderDelayNanos)
           && report.voters().contains(getReplicaId(broker))
           && report.caughtUpNodeIds().contains(nodeId)
-          && plannedMoveCounts.incrementAndGet(nodeId) <= MAX_PLANNED_MOVES_PER_BROKER) {
+          && !broker.service.isImpaired()
+          && (leaderIsLeaving || broker.service.isBackoffOver(clock.getActiveNanos()))
+          && plannedMoveCounts.get(nodeId)
+              < (leaderIsLeaving ? MAX_PLANNED_MOVES_PER_BROKER : getReturnLimit(nodeId))) {
+        plannedMoveCounts.incrementAndGet(nodeId);
         return new Appointment(
             broker, leaderIsLeaving ? Reason.REASSIGNMENT : Reason.PREFERRED_LEADER);
       }
@@ -199,17 +210,33 @@ final class LeaderSelector {
     return null;
   }
 
+  /** The batches grow, so that a restarted broker compiles its code under a small load. */
+  private int getReturnLimit(int nodeId) {
+    int previousCount = leaderCounts.get(nodeId) - plannedMoveCounts.get(nodeId);
+    return Math.min(MAX_PLANNED_MOVES_PER_BROKER, Math.max(FIRST_RETURN_COUNT, 2 * previousCount));
+  }
+
+  /** A demoted leader may still serve, so a replica that is being rebuilt must not replace it. */
+  private boolean isReadyToLead(PartitionMetadata partition, int nodeId) {
+    BrokerSession broker = liveness.getUpSession(nodeId);
+    PartitionReport report = states.getState(partition).lastServingReport;
+    return broker != null
+        && broker.isFitToLead()
+        && (report == null || report.voters().contains(getReplicaId(broker)));
+  }
+
   private @Nullable Appointment appointBest(
       PartitionMetadata partition, Reason reason, IntPredicate isCandidate) {
     PartitionReport report = states.getState(partition).lastServingReport;
     List<ReplicaId> voters = report != null ? report.voters() : partition.initialVoters();
     Comparator<BrokerSession> ranking =
-        Comparator.comparing(BrokerSession::isHealthy)
+        Comparator.comparing(BrokerSession::isFitToLead)
             .thenComparing(broker -> voters.contains(getReplicaId(broker)))
             .thenComparing(broker -> isSettled(broker.identity.nodeId()))
             .thenComparing(
                 broker ->
                     report != null && report.caughtUpNodeIds().contains(broker.identity.nodeId()))
+            .thenComparing(broker -> broker.service.isBackoffOver(clock.getActiveNanos()))
             .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
             .thenComparing(
                 broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))
@@ -227,7 +254,7 @@ final class LeaderSelector {
   }
 
   private boolean isSettled(int nodeId) {
-    return liveness.isHealthyFor(nodeId, SETTLE_NANOS);
+    return liveness.isHealthyFor(nodeId, settleNanos);
   }
 
   private static ReplicaId getReplicaId(BrokerSession broker) {

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
@@ -16,6 +17,8 @@ import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -73,7 +76,8 @@ final class MetadataLeader {
       MetadataState state,
       BrokerLiveness liveness,
       ClusterSettingsPlanner settingsPlanner,
-      ControllerConfig config) {
+      ControllerConfig config,
+      ReplicationTiming timing) {
     this.settingsPlanner = settingsPlanner;
     this.loop = loop;
     this.replica = replica;
@@ -81,7 +85,7 @@ final class MetadataLeader {
     this.liveness = liveness;
     MetadataImage image = state.getImage();
     partitionStates = new PartitionStates(loop, image);
-    leaderSelector = new LeaderSelector(loop, image, liveness, partitionStates, config);
+    leaderSelector = new LeaderSelector(loop, image, liveness, partitionStates, config, timing);
     reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
     adminValidator = new AdminValidator(image, loop.getRandom());
     requestLeaderScan();
@@ -183,6 +187,7 @@ final class MetadataLeader {
     }
     if (leaderScanDue && canAppend()) {
       List<Change> changes = listBrokerChanges();
+      changes.addAll(listImpairmentChanges());
       changes.addAll(leaderSelector.selectLeaders(balanceScanDue));
       leaderScanDue = false;
       balanceScanDue = false;
@@ -238,6 +243,31 @@ final class MetadataLeader {
       }
     }
     return changes;
+  }
+
+  private List<Change> listImpairmentChanges() {
+    List<Impairment> previous = state.getImage().getImpairments();
+    List<Impairment> current = liveness.listImpairments();
+    if (current.equals(previous) || state.getImage().getClusterVersion() < Versions.V2) {
+      return List.of();
+    }
+    for (Impairment impairment : current) {
+      if (!previous.contains(impairment)) {
+        LOG.warn(
+            "Broker {} is {} as {}: {}",
+            impairment.nodeId(),
+            impairment.demoted() ? "demoted" : "suspected",
+            impairment.cause(),
+            impairment.detail());
+      }
+    }
+    for (Impairment impairment : previous) {
+      BrokerSession session = liveness.getUpSession(impairment.nodeId());
+      if (session != null && !session.service.isImpaired()) {
+        LOG.info("Broker {} is no longer impaired", impairment.nodeId());
+      }
+    }
+    return List.of(new MetadataDelta.SetImpairments(current));
   }
 
   private void performRequest(QueuedRequest queued) {

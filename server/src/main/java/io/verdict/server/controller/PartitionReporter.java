@@ -8,6 +8,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
@@ -45,13 +46,11 @@ public final class PartitionReporter {
   private final Map<Integer, Appointment> appointments = new LinkedHashMap<>();
 
   /** Starts reporting; every loop of a broker needs one reporter. */
-  public PartitionReporter(
-      LoopContext context,
-      IntFunction<@Nullable Replica> replicasByGroupId,
-      ControllerConfig config) {
+  public PartitionReporter(LoopContext context, IntFunction<@Nullable Replica> replicasByGroupId) {
     this.context = context;
     this.replicasByGroupId = replicasByGroupId;
-    quorumTimeoutNanos = config.quorumTimeout().toNanos();
+    quorumTimeoutNanos =
+        new ReplicationTiming(context.cluster().getTiming()).getQuorumTimeoutNanos();
     context
         .cluster()
         .getMetadata()

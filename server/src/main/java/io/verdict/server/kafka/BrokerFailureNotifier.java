@@ -2,6 +2,7 @@ package io.verdict.server.kafka;
 
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,16 +11,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Makes consumers refresh their metadata when a broker fails. If it is paused or cut off, their
- * fetch from it gets no error, and they would find the new leaders only after its request timeout.
+ * Makes consumers refresh their metadata when a broker fails or is demoted. If it is paused or cut
+ * off, their fetch from it gets no error, and they would find the new leaders only after its
+ * request timeout.
  */
 final class BrokerFailureNotifier implements ClusterView.Listener {
   /** Lets the appointments of the new leaders reach every broker first. */
-  private static final long NOTIFICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long NOTIFICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final LoopContext context;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
   private Set<Integer> liveBrokerIds = Set.of();
+  private Set<Integer> servingBrokerIds = Set.of();
 
   BrokerFailureNotifier(LoopContext context) {
     this.context = context;
@@ -36,13 +39,18 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
 
   @Override
   public void onMetadataChange(int[] changedGroupIds) {
-    Set<Integer> previousIds = liveBrokerIds;
+    ClusterMetadata metadata = context.cluster().getMetadata();
+    Set<Integer> previousLiveIds = liveBrokerIds;
+    Set<Integer> previousServingIds = servingBrokerIds;
     liveBrokerIds =
-        context.cluster().getMetadata().getBrokers().stream()
+        metadata.getBrokers().stream()
             .filter(BrokerMetadata::alive)
             .map(BrokerMetadata::nodeId)
             .collect(Collectors.toSet());
-    if (!liveBrokerIds.containsAll(previousIds)) {
+    servingBrokerIds =
+        liveBrokerIds.stream().filter(metadata::isInService).collect(Collectors.toSet());
+    if (!liveBrokerIds.containsAll(previousLiveIds)
+        || (changedGroupIds.length > 0 && !servingBrokerIds.containsAll(previousServingIds))) {
       context
           .loop()
           .schedule(

@@ -195,7 +195,11 @@ final class FetchSession {
   void requestMetadataRefresh() {
     Set<PartitionKey> topics = new HashSet<>();
     for (SessionPartition partition : partitions.values()) {
-      if (topics.add(partition.key.getTopicKey())) {
+      if (partition.watch != null && hasMovedAway(partition.groupId)) {
+        stopWatch(partition);
+        recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+        readyPartitions.add(partition);
+      } else if (topics.add(partition.key.getTopicKey())) {
         partition.needsMetadataRefresh = true;
         readyPartitions.add(partition);
         hasNewError = true;
@@ -226,12 +230,15 @@ final class FetchSession {
     partition.groupId = groupId;
     partition.bufferOffset = partition.fetchOffset;
     if (groupId == PartitionKey.NO_GROUP) {
-      hasNewError |= partition.error == Errors.NONE;
-      partition.recordState(
-          Update.createError(
-              isAllowed
-                  ? partition.key.getUnknownError(loop.getMetadata())
-                  : Errors.TOPIC_AUTHORIZATION_FAILED));
+      recordError(
+          partition,
+          isAllowed
+              ? partition.key.getUnknownError(loop.getMetadata())
+              : Errors.TOPIC_AUTHORIZATION_FAILED);
+      return;
+    }
+    if (hasMovedAway(groupId)) {
+      recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
       return;
     }
     int loopIndex = loop.getLoopIndex(groupId);
@@ -251,6 +258,18 @@ final class FetchSession {
     startingCount++;
     readyPartitions.add(partition);
     loop.postTask(loopIndex, owner -> owner.watcher.startWatch(watch));
+  }
+
+  /** On a demoted broker the partition's own loop may be stalled, and would never report this. */
+  private boolean hasMovedAway(int groupId) {
+    int ownId = loop.getContext().identity().nodeId();
+    return !loop.getMetadata().isInService(ownId)
+        && loop.getContext().cluster().getLeaderId(groupId) != ownId;
+  }
+
+  private void recordError(SessionPartition partition, Errors error) {
+    hasNewError |= partition.error == Errors.NONE;
+    partition.recordState(Update.createError(error));
   }
 
   private void stopWatch(SessionPartition partition) {

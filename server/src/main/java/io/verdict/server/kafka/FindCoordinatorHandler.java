@@ -80,8 +80,11 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
   }
 
   private @Nullable BrokerMetadata selectLiveBroker(String key) {
-    List<BrokerMetadata> brokers =
+    List<BrokerMetadata> live =
         loop.getMetadata().getBrokers().stream().filter(BrokerMetadata::alive).toList();
+    List<BrokerMetadata> serving =
+        live.stream().filter(broker -> loop.getMetadata().isInService(broker.nodeId())).toList();
+    List<BrokerMetadata> brokers = serving.isEmpty() ? live : serving;
     return brokers.isEmpty() ? null : brokers.get(Math.floorMod(key.hashCode(), brokers.size()));
   }
 

@@ -16,9 +16,12 @@ final class Leadership {
   /** A partition's appointed leader, which a refused client can use without asking for metadata. */
   record Hint(BrokerMetadata broker, int leaderEpoch) {}
 
-  /** Checks that {@code partition} is led here, in the epoch that the client expects. */
+  /**
+   * Checks that {@code partition} is led here, in the epoch that the client expects. A leader
+   * without a quorum may have a successor that it cannot hear of.
+   */
   static Errors checkLeader(@Nullable Partition partition, int expectedEpoch) {
-    if (partition == null || !partition.isLeader()) {
+    if (partition == null || !partition.isLeader() || partition.getReplica().isCutOff()) {
       return Errors.NOT_LEADER_OR_FOLLOWER;
     }
     if (expectedEpoch == NO_EPOCH || expectedEpoch == partition.getLeaderEpoch()) {

@@ -54,7 +54,8 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
         } else {
           loop.<Result>callGroupLoop(
               groupId,
-              (owner, callback) -> findOffset(owner.getPartition(groupId), query, callback),
+              (owner, callback) ->
+                  findConfirmedOffset(owner.getPartition(groupId), query, callback),
               pending.addPart(result -> copyResult(result, target, request.getVersion())));
         }
       }
@@ -73,6 +74,20 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
     if (version >= FIRST_VERSION_WITH_EPOCH) {
       target.setLeaderEpoch(result.leaderEpoch());
     }
+  }
+
+  /** A leader learns of its successor late, and its end offset would omit committed records. */
+  private static void findConfirmedOffset(
+      @Nullable Partition partition, ListOffsetsPartition query, Consumer<Result> callback) {
+    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+    if (partition == null || error != Errors.NONE) {
+      callback.accept(new Result(error));
+      return;
+    }
+    partition
+        .getReplica()
+        .confirmLeadership(
+            isConfirmed -> findOffset(isConfirmed ? partition : null, query, callback));
   }
 
   private static void findOffset(

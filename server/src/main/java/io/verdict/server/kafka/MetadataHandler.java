@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -26,6 +27,9 @@ import org.apache.kafka.common.protocol.Errors;
 final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
 
+  /** Lets the response be flushed first. */
+  private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final KafkaLoop loop;
 
   MetadataHandler(KafkaLoop loop) {
@@ -34,13 +38,27 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, MetadataRequestData data) {
+    Reachability.collectReachability(
+        loop,
+        reachability -> {
+          request.sendResponse(createResponse(request, data, reachability));
+          if (reachability.isCutOff()) {
+            // A client prefers an open connection, and would never ask a broker with newer
+            // metadata.
+            loop.getEventLoop().schedule(CLOSE_DELAY_NANOS, request.getConnection()::close);
+          }
+        });
+  }
+
+  private MetadataResponseData createResponse(
+      KafkaRequest request, MetadataRequestData data, Reachability reachability) {
     ClusterMetadata metadata = loop.getMetadata();
     MetadataResponseData response =
         new MetadataResponseData()
             .setClusterId(getClusterId(loop))
             .setControllerId(selectAdminBroker(loop));
     for (BrokerMetadata broker : metadata.getBrokers()) {
-      if (broker.alive()) {
+      if (reachability.isReachable(broker.nodeId())) {
         response
             .brokers()
             .add(
@@ -55,7 +73,7 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       response.setTopics(new MetadataResponseTopicCollection(metadata.getTopics().size()));
       metadata.getTopics().stream()
           .filter(topic -> mayDescribe(request, topic.name()))
-          .forEach(topic -> response.topics().add(describeTopic(metadata, topic)));
+          .forEach(topic -> response.topics().add(describeTopic(reachability, topic)));
     } else {
       response.setTopics(new MetadataResponseTopicCollection(data.topics().size()));
       // A topic is described once, so that repeating its name cannot multiply the response.
@@ -82,11 +100,11 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         } else if (topic == null) {
           response.topics().add(describeUnknownTopic(requested, request.getVersion()));
         } else if (describedTopicIds.add(topic.topicId())) {
-          response.topics().add(describeTopic(metadata, topic));
+          response.topics().add(describeTopic(reachability, topic));
         }
       }
     }
-    request.sendResponse(response);
+    return response;
   }
 
   static String getClusterId(KafkaLoop loop) {
@@ -130,23 +148,24 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   }
 
   private static MetadataResponseTopic describeTopic(
-      ClusterMetadata metadata, TopicMetadata topic) {
+      Reachability reachability, TopicMetadata topic) {
     MetadataResponseTopic result =
         new MetadataResponseTopic()
             .setName(topic.name())
             .setTopicId(KafkaTypes.toKafkaUuid(topic.topicId()))
             .setIsInternal(topic.name().equals(OffsetsTopic.NAME));
     for (int groupId : topic.groupIds()) {
-      PartitionMetadata partition = Objects.requireNonNull(metadata.getPartition(groupId));
-      result.partitions().add(describePartition(metadata, partition));
+      PartitionMetadata partition =
+          Objects.requireNonNull(reachability.metadata().getPartition(groupId));
+      result.partitions().add(describePartition(reachability, partition));
     }
     return result;
   }
 
   /** A majority commits, so there is no in-sync set; the live replicas are reported instead. */
   private static MetadataResponsePartition describePartition(
-      ClusterMetadata metadata, PartitionMetadata partition) {
-    boolean hasLeader = isAlive(metadata, partition.leaderId());
+      Reachability reachability, PartitionMetadata partition) {
+    boolean hasLeader = reachability.hasLeader(partition);
     MetadataResponsePartition result =
         new MetadataResponsePartition()
             .setPartitionIndex(partition.partitionIndex())
@@ -155,13 +174,8 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
             .setLeaderEpoch(partition.leaderEpoch());
     for (int nodeId : partition.replicaNodeIds()) {
       result.replicaNodes().add(nodeId);
-      (isAlive(metadata, nodeId) ? result.isrNodes() : result.offlineReplicas()).add(nodeId);
+      (reachability.isReachable(nodeId) ? result.isrNodes() : result.offlineReplicas()).add(nodeId);
     }
     return result;
-  }
-
-  private static boolean isAlive(ClusterMetadata metadata, int nodeId) {
-    BrokerMetadata broker = metadata.getBroker(nodeId);
-    return broker != null && broker.alive();
   }
 }

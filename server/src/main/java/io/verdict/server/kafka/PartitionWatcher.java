@@ -35,6 +35,9 @@ final class PartitionWatcher {
     Broker broker = loop.getBroker();
     if (broker != null) {
       broker.addListener(partition -> pollGroup(partition.getGroupId()));
+      loop.getEventLoop()
+          .scheduleRepeating(
+              loop.getContext().cluster().getTiming().getResponseNanos(), this::checkQuorums);
     }
     loop.getContext()
         .cluster()
@@ -63,6 +66,19 @@ final class PartitionWatcher {
     Set<PartitionWatch> watches = watchesByGroup.get(watch.groupId);
     if (watches != null && watches.remove(watch) && watches.isEmpty()) {
       watchesByGroup.remove(watch.groupId);
+    }
+  }
+
+  /** No event reports that a leader has lost its quorum, or has regained it. */
+  private void checkQuorums() {
+    for (Set<PartitionWatch> watches : watchesByGroup.values()) {
+      for (PartitionWatch watch : watches) {
+        Errors error =
+            Leadership.checkLeader(loop.getPartition(watch.groupId), watch.expectedLeaderEpoch);
+        if ((error == Errors.NONE) == watch.needsUpdate) {
+          pollWatch(watch);
+        }
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import io.verdict.server.controller.Controller;
 import io.verdict.server.controller.DiscoveryHandler;
 import io.verdict.server.controller.LeadershipRegistry;
 import io.verdict.server.controller.PartitionReporter;
+import io.verdict.server.controller.ServiceReporter;
 import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.group.GroupNode;
@@ -248,15 +249,11 @@ public final class Node {
     BrokerRegistration registration = null;
     if (config.roles().contains(Role.BROKER)) {
       broker = brokerNode.startBroker(context, raft);
-      new PartitionReporter(context, raft::getReplica, components.controller());
+      new PartitionReporter(context, raft::getReplica);
+      new ServiceReporter(context, raft.getPeerMonitor(), logStore);
       if (loopIndex == 0) {
         registration =
-            new BrokerRegistration(
-                context,
-                logStore,
-                config.advertisedListener(),
-                config.rack(),
-                components.controller());
+            new BrokerRegistration(context, logStore, config.advertisedListener(), config.rack());
       }
     }
     groupNode.startLoop(kafkaNode.startLoop(context, broker));

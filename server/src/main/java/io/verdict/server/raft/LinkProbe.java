@@ -24,6 +24,7 @@ final class LinkProbe {
   private final long[] sortedSampleNanos = new long[WINDOW_ROUND_COUNT];
   private int nextSampleIndex;
   private @Nullable Connection connection;
+  private boolean hasResponded;
   private boolean isPending;
   private int pendingRoundCount;
   private int silentRoundCount;
@@ -41,8 +42,9 @@ final class LinkProbe {
     return connection;
   }
 
+  /** A first connection may be slow to open, so silence counts only after a first response. */
   int getSilentRoundCount() {
-    return silentRoundCount;
+    return hasResponded ? silentRoundCount : 0;
   }
 
   /** Returns a high round trip from before the current silence, which would otherwise raise it. */
@@ -84,6 +86,7 @@ final class LinkProbe {
   }
 
   void recordResponse() {
+    hasResponded = true;
     if (isPending) {
       isPending = false;
       silentRoundCount = 0;

@@ -31,6 +31,11 @@ public interface LogStore {
   /** Returns how long the oldest incomplete sync has been waiting, or 0. */
   long getStallNanos();
 
+  /** Returns how long any disk work of the node that requests may wait for has made no progress. */
+  default long getServiceStallNanos() {
+    return getStallNanos();
+  }
+
   /** Returns whether so much is waiting for the disk that new entries must be refused. */
   boolean isBacklogged();
 

@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Connection;
 import java.util.ArrayList;
@@ -49,7 +48,11 @@ public final class PeerMonitor {
 
   /** Returns the median of the recent round trips to {@code nodeId}, or 0 if there are none. */
   public long getRoundTripNanos(int nodeId) {
-    return getMaximum(nodeId, probe -> probe.getRoundTripNanos(50));
+    return getRoundTripNanos(nodeId, 50);
+  }
+
+  long getRoundTripNanos(int nodeId, int percentile) {
+    return getMaximum(nodeId, probe -> probe.getRoundTripNanos(percentile));
   }
 
   /** Returns for how long {@code nodeId} has been unconnected, or has ignored a heartbeat. */
@@ -66,6 +69,11 @@ public final class PeerMonitor {
   private long getExcessSilenceNanos(LinkProbe probe) {
     return probe.getSilentRoundCount() * host.getTiming().getProbeIntervalNanos()
         - probe.getToleranceNanos();
+  }
+
+  /** Returns whether this node and those of {@code peerIds} that are not silent are a majority. */
+  boolean reachesMajority(List<Integer> peerIds) {
+    return 2 * peerIds.stream().filter(this::isSilent).count() <= peerIds.size();
   }
 
   boolean isProbing(Connection connection) {

@@ -493,6 +493,13 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
+  public boolean isCutOff() {
+    return leader != null
+        ? !leader.isInContactWithMajority()
+        : !host.getPeerMonitor().reachesMajority(getPeerIds());
+  }
+
+  @Override
   public ErrorCode getAppendError() {
     return serving ? requireNonNull(leader).getAppendError() : ErrorCode.NOT_LEADER;
   }

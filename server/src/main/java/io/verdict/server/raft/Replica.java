@@ -28,6 +28,9 @@ public interface Replica {
    */
   boolean hasQuorum();
 
+  /** Returns whether so many of the other replicas are silent that the rest are no majority. */
+  boolean isCutOff();
+
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
   ErrorCode getAppendError();
 

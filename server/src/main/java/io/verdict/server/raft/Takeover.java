@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Takeover {
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(400);
-  private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private final RaftHost host;
   private final RaftReplica replica;
@@ -148,7 +147,7 @@ final class Takeover {
     source.nextIndex =
         Math.max(log.getCommitIndex() + 1, Math.min(expectedIndex, source.lastIndex));
     fetchSource = source;
-    fetchDeadlineNanos = host.getNowNanos() + FETCH_TIMEOUT_NANOS;
+    fetchDeadlineNanos = host.getNowNanos() + host.getTiming().getFetchTimeoutNanos();
     host.sendToNode(
         source.nodeId,
         replica.getGroupId(),

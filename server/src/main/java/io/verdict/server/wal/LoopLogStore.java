@@ -115,6 +115,11 @@ final class LoopLogStore implements LogStore {
   }
 
   @Override
+  public long getServiceStallNanos() {
+    return Math.max(getStallNanos(), storage.getServiceStallNanos(isBacklogged()));
+  }
+
+  @Override
   public boolean isBacklogged() {
     long unsyncedBytes = walWriter.getQueuedPosition() - storage.getSyncedWalPosition();
     return unsyncedBytes > config.cacheBytes() / 2

@@ -7,6 +7,7 @@ import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.Disk;
 import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.Worker;
+import io.verdict.server.runtime.WorkerMonitor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +18,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The logs of all of a node's groups. Its methods may be called from any thread. */
 public final class NodeStorage implements AutoCloseable {
+  private static final String READER_NAME = "segment-reader";
+
+  /** How many times longer a task may take while no request waits for it. */
+  private static final int BACKGROUND_STALL_FACTOR = 5;
+
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long FIRST_GENERATION = 1;
 
@@ -28,6 +34,7 @@ public final class NodeStorage implements AutoCloseable {
   private final List<LoopLogStore> stores = new ArrayList<>();
   private final EventLoop firstLoop;
   private final StorageClock clock;
+  private final WorkerMonitor workerMonitor;
   private final Worker spaceWorker;
   private final WalFilePool filePool;
   private final WalWriter walWriter;
@@ -120,14 +127,15 @@ public final class NodeStorage implements AutoCloseable {
     this.syncedWalPosition = new AtomicLong(state.position());
     this.firstLoop = loops.get(0);
     this.clock = new StorageClock(firstLoop, state.groups());
+    this.workerMonitor = new WorkerMonitor(workerFactory, firstLoop);
     WalWriter.Location start = state.checkpoint().start();
     Recovery.Tail tail = state.tail();
-    this.spaceWorker = addWorker(workerFactory, "wal-allocator");
+    this.spaceWorker = addWorker("wal-allocator");
     this.filePool =
         new WalFilePool(disk, spaceWorker, config, tagSeed, start.generation(), tail.generation());
     this.walWriter =
         new WalWriter(
-            addWorker(workerFactory, "wal-writer"),
+            addWorker("wal-writer"),
             filePool,
             firstLoop,
             WalFile.openFile(disk, tail.generation()),
@@ -136,14 +144,14 @@ public final class NodeStorage implements AutoCloseable {
     this.segmentStore =
         new SegmentStore(
             disk,
-            addWorker(workerFactory, "segment-writer"),
-            addWorker(workerFactory, "segment-reader"),
+            addWorker("segment-writer"),
+            addWorker(READER_NAME),
             config,
             state.checkpoint().nextSegmentId());
     this.checkpointer =
         new Checkpointer(
             disk,
-            addWorker(workerFactory, "checkpointer"),
+            addWorker("checkpointer"),
             firstLoop,
             walWriter,
             filePool,
@@ -158,10 +166,16 @@ public final class NodeStorage implements AutoCloseable {
     }
   }
 
-  private Worker addWorker(Worker.Factory workerFactory, String name) {
-    StorageWorker worker = new StorageWorker(workerFactory.createWorker(name));
+  private Worker addWorker(String name) {
+    StorageWorker worker = new StorageWorker(workerMonitor.createWorker(name));
     workers.add(worker);
     return worker;
+  }
+
+  long getServiceStallNanos(boolean isBacklogged) {
+    return Math.max(
+        workerMonitor.getStallNanos(READER_NAME::equals),
+        workerMonitor.getStallNanos(name -> true) / (isBacklogged ? 1 : BACKGROUND_STALL_FACTOR));
   }
 
   private void start(List<GroupState> groups) throws IOException {

@@ -91,10 +91,6 @@ record ClusterPlan(
   private static ControllerConfig drawControllerConfig(RunContext context) {
     ControllerConfig defaults = ControllerConfig.DEFAULT;
     return new ControllerConfig(
-        defaults.heartbeatInterval(),
-        defaults.brokerTimeout(),
-        defaults.quorumTimeout(),
-        defaults.diskStallTimeout(),
         context.drawDuration(2_000, 30_000),
         context.random.nextInt(1, 5),
         defaults.maxClusterVersion());

@@ -7,6 +7,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.coordinator.KeyValueStore;
+import io.verdict.server.kafka.KafkaNode;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -38,6 +39,7 @@ final class SimulatedNode {
   private Map<Long, SimulatedKeyValueStores> storesByDirectoryId = new TreeMap<>();
 
   private @Nullable SimulatedProcess process;
+  private @Nullable KafkaNode kafkaNode;
   private long startNanos;
 
   private List<NodeLoop> loops = List.of();
@@ -73,6 +75,10 @@ final class SimulatedNode {
 
   SimulatedProcess getProcess() {
     return requireNonNull(process);
+  }
+
+  KafkaNode getKafkaNode() {
+    return requireNonNull(kafkaNode);
   }
 
   long getStartNanos() {
@@ -145,6 +151,7 @@ final class SimulatedNode {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    kafkaNode = node.getKafkaNode();
     context.handleCompletion(
         node.getServingLoops(),
         (servingLoops, failure) -> {

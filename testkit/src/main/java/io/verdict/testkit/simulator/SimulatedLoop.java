@@ -4,6 +4,8 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.PacketCounts;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -23,6 +25,7 @@ final class SimulatedLoop implements EventLoop {
   private final Queue<Runnable> beforeFlushTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private boolean iterationScheduled;
+  private long stallEndNanos;
 
   SimulatedLoop(Simulator simulator, SimulatedProcess process, int loopIndex) {
     this.simulator = simulator;
@@ -44,6 +47,11 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public long getWallClockMillis() {
     return process.getWallClockMillis();
+  }
+
+  @Override
+  public PacketCounts getPacketCounts() {
+    return process.samplePacketCounts();
   }
 
   @Override
@@ -76,6 +84,10 @@ final class SimulatedLoop implements EventLoop {
     return SimulatedConnection.connect(simulator, this, address, groupId, handler);
   }
 
+  void stallFor(Duration duration) {
+    stallEndNanos = simulator.getNowNanos() + duration.toNanos();
+  }
+
   void addNetworkEvent(Runnable event) {
     addTask(networkEvents, event);
   }
@@ -100,6 +112,10 @@ final class SimulatedLoop implements EventLoop {
   }
 
   private void runIteration() {
+    if (simulator.getNowNanos() < stallEndNanos) {
+      process.scheduleTask(stallEndNanos - simulator.getNowNanos(), this::runIteration);
+      return;
+    }
     runTasks(networkEvents, networkEvents.size());
     runTasks(tasks, tasks.size());
     runTasks(beforeFlushTasks, Integer.MAX_VALUE);

@@ -5,6 +5,7 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.PacketCounts;
 import io.verdict.server.runtime.Worker;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,6 +38,8 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private boolean alive = true;
   private boolean paused;
   private long maxJitterNanos;
+  private int lossPerMille;
+  private PacketCounts packetCounts = PacketCounts.UNKNOWN;
   private long schedulingDelayNanos;
 
   // The monotonic clock read anchorMonotonicNanos at the true time anchorTrueNanos.
@@ -168,6 +171,24 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   /** Delays every loop iteration and worker task by {@code delay}, like an overloaded CPU. */
   public void setSchedulingDelay(Duration delay) {
     schedulingDelayNanos = delay.toNanos();
+  }
+
+  /** Stops one event loop for {@code duration}. Unlike in a pause, its active time advances. */
+  public void stallLoop(int loopIndex, Duration duration) {
+    loops.get(loopIndex).stallFor(duration);
+  }
+
+  /** Sets the retransmission rate that the host reports. It delays no message. */
+  public void setReportedLoss(int lossPerMille) {
+    this.lossPerMille = lossPerMille;
+  }
+
+  PacketCounts samplePacketCounts() {
+    packetCounts =
+        new PacketCounts(
+            packetCounts.sentCount() + 1_000 - lossPerMille,
+            packetCounts.retransmittedCount() + lossPerMille);
+    return packetCounts;
   }
 
   public List<String> getWorkerNames() {

@@ -178,10 +178,11 @@ final class ControllerCluster {
     int nodeId = identity.nodeId();
     if (!CONTROLLER_IDS.contains(nodeId)) {
       new Broker(context, host, BrokerConfig.DEFAULT);
-      new PartitionReporter(context, host::getReplica, config);
+      new PartitionReporter(context, host::getReplica);
+      new ServiceReporter(context, host.getPeerMonitor(), store);
       if (loopIndex == 0) {
         node.registration =
-            new BrokerRegistration(context, store, getAddress(nodeId), "rack" + nodeId % 3, config);
+            new BrokerRegistration(context, store, getAddress(nodeId), "rack" + nodeId % 3);
       }
     } else if (loopIndex == 0) {
       new Controller(context, host, voters, node.leaderships, config);

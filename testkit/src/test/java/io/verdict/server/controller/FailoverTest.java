@@ -54,7 +54,7 @@ class FailoverTest {
   void movesLeadershipsAfterPause(long seed) {
     ControllerCluster cluster = startCluster(seed);
     cluster.getNode(BROKER_ID).process.pause();
-    assertThat(cluster.runUntil(() -> hasFailedOver(cluster))).isLessThan(ofMillis(1_200));
+    assertThat(cluster.runUntil(() -> hasFailedOver(cluster))).isLessThan(ofMillis(250));
   }
 
   @ParameterizedTest
@@ -90,17 +90,18 @@ class FailoverTest {
   }
 
   @Test
-  void returnsLeadershipsInBatchesThatAreSecondsApart() {
+  void returnsLeadershipsInGrowingBatchesThatAreSecondsApart() {
     ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(120);
     cluster.getNode(BROKER_ID).process.pauseFor(ofSeconds(10));
     cluster.runUntil(() -> hasFailedOver(cluster));
     cluster.simulator.runFor(ofSeconds(30));
     cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > 0);
-    long firstBatchCount = cluster.countLeaderships(BROKER_ID);
 
-    assertThat(cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > firstBatchCount))
-        .isGreaterThan(ofSeconds(3));
-    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(40);
+    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(4);
+    for (int expectedCount : new int[] {12, 36, 40}) {
+      assertThat(cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) == expectedCount))
+          .isBetween(ofSeconds(3), ofSeconds(5));
+    }
   }
 
   @Test
@@ -145,9 +146,10 @@ class FailoverTest {
     ControllerCluster cluster = startCluster(1);
     for (int pauseMillis : new int[] {700, 1_100, 1_700}) {
       cluster.getNode(BROKER_ID).process.pauseFor(ofMillis(pauseMillis));
-      cluster.simulator.runFor(ofSeconds(4));
+      cluster.simulator.runFor(ofMillis(pauseMillis));
+      assertThat(cluster.getMetadata().getBroker(BROKER_ID).alive()).isTrue();
+      cluster.simulator.runFor(ofMillis(4_000 - pauseMillis));
     }
-    assertThat(cluster.getMaxLeaderEpoch()).isEqualTo(1);
   }
 
   @Test

@@ -1,0 +1,45 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.PacketCounts;
+import io.verdict.protocol.timing.ReplicationTiming;
+import java.util.ArrayDeque;
+
+/**
+ * Measures the share of this host's packets that are retransmitted. Round trips between replicas
+ * hardly show loss, because a busy connection repairs it at once; a client's connection has few
+ * packets, and waits for a retransmission timeout.
+ */
+final class LossMeter {
+  private static final int WINDOW_SAMPLE_COUNT = 7;
+
+  private final EventLoop loop;
+  private final ArrayDeque<Integer> samplesPerMille = new ArrayDeque<>();
+  private PacketCounts previousCounts;
+  private int lossPerMille;
+
+  LossMeter(EventLoop loop, ReplicationTiming timing) {
+    this.loop = loop;
+    previousCounts = loop.getPacketCounts();
+    loop.scheduleRepeating(timing.getHeartbeatIntervalNanos(), this::addSample);
+  }
+
+  /**
+   * Returns the median of the recent intervals, so that one burst of retransmissions is ignored.
+   */
+  int getLossPerMille() {
+    return lossPerMille;
+  }
+
+  private void addSample() {
+    PacketCounts counts = loop.getPacketCounts();
+    long retransmittedCount = counts.retransmittedCount() - previousCounts.retransmittedCount();
+    long totalCount = counts.sentCount() - previousCounts.sentCount() + retransmittedCount;
+    previousCounts = counts;
+    samplesPerMille.add(totalCount > 0 ? (int) (1_000 * retransmittedCount / totalCount) : 0);
+    if (samplesPerMille.size() == WINDOW_SAMPLE_COUNT) {
+      lossPerMille = samplesPerMille.stream().sorted().toList().get(WINDOW_SAMPLE_COUNT / 2);
+      samplesPerMille.remove();
+    }
+  }
+}

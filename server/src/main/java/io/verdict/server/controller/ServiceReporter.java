@@ -1,0 +1,103 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
+import io.verdict.protocol.message.ControllerMessage.ServiceReport;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.server.raft.LogStore;
+import io.verdict.server.raft.PeerMonitor;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends what one loop of a broker measures to every controller: periodically, and at once when it
+ * changes significantly.
+ */
+public final class ServiceReporter {
+  private final LoopContext context;
+  private final PeerMonitor peers;
+  private final LogStore logStore;
+  private final ReplicationTiming timing;
+
+  /** The loops share one disk and one host, so only loop 0 reports on those. */
+  private final @Nullable LossMeter lossMeter;
+
+  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0);
+  private long nextReportNanos;
+
+  /** Starts reporting; every loop of a broker needs one reporter. */
+  public ServiceReporter(LoopContext context, PeerMonitor peers, LogStore logStore) {
+    this.context = context;
+    this.peers = peers;
+    this.logStore = logStore;
+    timing = new ReplicationTiming(context.cluster().getTiming());
+    lossMeter = context.loopIndex() == 0 ? new LossMeter(context.loop(), timing) : null;
+    peers.addListener(this::sendReportIfDue);
+  }
+
+  private void sendReportIfDue() {
+    ServiceReport report = createReport();
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (nowNanos < nextReportNanos && !isSignificant(report)) {
+      return;
+    }
+    sentReport = report;
+    nextReportNanos = nowNanos + timing.getReportIntervalNanos();
+    ClusterView cluster = context.cluster();
+    for (ClusterDescription.Controller controller :
+        Objects.requireNonNull(cluster.getDescription()).controllers()) {
+      Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
+      if (connection != null && connection.isOpen() && connection.supportsVersion(Versions.V2)) {
+        connection.send(report);
+      }
+    }
+  }
+
+  private ServiceReport createReport() {
+    List<PeerMeasurement> measurements = new ArrayList<>();
+    for (int nodeId : peers.getPeerIds()) {
+      BrokerMetadata broker = context.cluster().getMetadata().getBroker(nodeId);
+      if (broker != null && broker.alive()) {
+        measurements.add(
+            new PeerMeasurement(nodeId, peers.getRoundTripNanos(nodeId), peers.isSilent(nodeId)));
+      }
+    }
+    if (lossMeter == null) {
+      return new ServiceReport(measurements, 0, 0);
+    }
+    long stallNanos = logStore.getServiceStallNanos();
+    return new ServiceReport(
+        measurements,
+        stallNanos > timing.getDiskTimeoutNanos() / 3 ? stallNanos : 0,
+        lossMeter.getLossPerMille());
+  }
+
+  private boolean isSignificant(ServiceReport report) {
+    if (report.peers().size() != sentReport.peers().size()
+        || report.lossPerMille() > 2 * sentReport.lossPerMille() + 1
+        || isChanged(sentReport.diskStallNanos(), report.diskStallNanos())) {
+      return true;
+    }
+    for (int index = 0; index < report.peers().size(); index++) {
+      PeerMeasurement sent = sentReport.peers().get(index);
+      PeerMeasurement current = report.peers().get(index);
+      if (sent.silent() != current.silent()
+          || isChanged(sent.roundTripNanos(), current.roundTripNanos())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isChanged(long sentNanos, long currentNanos) {
+    return Math.abs(currentNanos - sentNanos) > sentNanos / 4 + timing.getProbeIntervalNanos() / 8;
+  }
+}

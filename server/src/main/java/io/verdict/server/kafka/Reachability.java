@@ -1,0 +1,77 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.server.broker.Partition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The brokers and leaders that this node may name to a Kafka client.
+ *
+ * @param hiddenBrokerIds unresponsive brokers that lead nothing; a client that asked one of them
+ *     for metadata would wait for its request timeout
+ * @param cutOffGroupIds partitions that may have a leader which this node cannot hear of
+ */
+record Reachability(
+    ClusterMetadata metadata, Set<Integer> hiddenBrokerIds, Set<Integer> cutOffGroupIds) {
+  /** Runs {@code callback} on {@code loop}, and at once unless the metadata may be outdated. */
+  static void collectReachability(KafkaLoop loop, Consumer<Reachability> callback) {
+    ClusterMetadata metadata = loop.getMetadata();
+    Set<Integer> cutOffGroupIds = new HashSet<>();
+    PendingResponse pending =
+        new PendingResponse(
+            () ->
+                callback.accept(
+                    new Reachability(metadata, listHiddenBrokers(metadata), cutOffGroupIds)));
+    if (loop.getBroker() != null && !loop.getContext().cluster().hasQuorum(GroupIds.METADATA)) {
+      for (int loopIndex = 0; loopIndex < loop.getContext().loopCount(); loopIndex++) {
+        // Each loop owns the group whose id equals its index.
+        loop.<List<Integer>>callGroupLoop(
+            loopIndex,
+            (owner, result) -> result.accept(listCutOffGroups(owner)),
+            pending.addPart(cutOffGroupIds::addAll));
+      }
+    }
+    pending.completePart();
+  }
+
+  boolean isCutOff() {
+    return !cutOffGroupIds.isEmpty();
+  }
+
+  boolean isReachable(int nodeId) {
+    BrokerMetadata broker = metadata.getBroker(nodeId);
+    return broker != null && broker.alive() && !hiddenBrokerIds.contains(nodeId);
+  }
+
+  boolean hasLeader(PartitionMetadata partition) {
+    return isReachable(partition.leaderId()) && !cutOffGroupIds.contains(partition.groupId());
+  }
+
+  private static List<Integer> listCutOffGroups(KafkaLoop loop) {
+    return Objects.requireNonNull(loop.getBroker()).getPartitions().stream()
+        .filter(partition -> partition.getReplica().isCutOff())
+        .map(Partition::getGroupId)
+        .toList();
+  }
+
+  private static Set<Integer> listHiddenBrokers(ClusterMetadata metadata) {
+    Set<Integer> nodeIds = new HashSet<>();
+    for (Impairment impairment : metadata.getImpairments()) {
+      if (impairment.demoted() && impairment.cause() == Impairment.Cause.UNRESPONSIVE) {
+        nodeIds.add(impairment.nodeId());
+      }
+    }
+    if (!nodeIds.isEmpty()) {
+      metadata.getPartitions().forEach(partition -> nodeIds.remove(partition.leaderId()));
+    }
+    return nodeIds;
+  }
+}
