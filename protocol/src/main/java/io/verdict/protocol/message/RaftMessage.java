@@ -2,7 +2,10 @@ package io.verdict.protocol.message;
 
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.metadata.Impairment;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between replicas. A response travels on the connection of its request, whose handshake
@@ -166,4 +169,24 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       byte[] nextCursor,
       boolean last)
       implements RaftMessage, GroupMessage {}
+
+  /**
+   * Tells the other replicas of an elected group what the sender measures.
+   *
+   * @param lossPerMille the share of its packets that are retransmissions
+   * @param stall what has stalled on the sender, or null
+   */
+  @Tag(20)
+  record HealthReport(
+      int groupId,
+      Map<Integer, Long> roundTripNanosByNodeId,
+      int lossPerMille,
+      @Nullable Impairment stall)
+      implements RaftMessage, GroupMessage {
+    /** A report is valid in any term, and starts none. */
+    @Override
+    public long term() {
+      return 0;
+    }
+  }
 }

@@ -122,6 +122,7 @@ final class NodeLink {
     if (!isFailed && current.path.isResponsiveFor(timing.getConfirmationNanos())) {
       LOG.warn("The link to node {} has failed; routing through node {}", nodeId, current.relayId);
       isFailed = true;
+      relayAttemptCount = 0;
       directPath.closeConnections();
     } else if (current.path.isResponsiveFor(0)) {
       directPath.openProbe(directPath.getTestedGroupId());

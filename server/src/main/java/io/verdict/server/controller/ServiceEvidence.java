@@ -6,6 +6,7 @@ import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.server.runtime.LossMeter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServiceEvidence {
   private static final int MIN_WITNESS_COUNT = 2;
-  private static final int LOSS_MARGIN_PER_MILLE = 8;
 
   /** A way in which a broker serves worse than the others. */
   record Symptom(Cause cause, String detail) {}
@@ -96,7 +96,7 @@ final class ServiceEvidence {
             .mapToInt(witnessId -> lossPerMille.getOrDefault(witnessId, 0))
             .max()
             .orElse(ownPerMille);
-    return ownPerMille > 2 * peerPerMille + LOSS_MARGIN_PER_MILLE
+    return LossMeter.isExcessive(ownPerMille, peerPerMille)
         ? new Symptom(
             Cause.PACKET_LOSS,
             "it retransmits %d of 1000 packets, and its peers at most %d"

@@ -12,6 +12,7 @@ import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.PeerMonitor;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,5 @@
 package io.verdict.server.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -10,6 +8,7 @@ import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.protocol.transaction.Shards;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -21,7 +20,6 @@ import java.util.List;
  */
 final class EpochPropagator {
   private static final int MAX_CHANGES_PER_MESSAGE = 2_048;
-  private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final ShardState state;
   private final EpochOutbox outbox;
@@ -77,7 +75,8 @@ final class EpochPropagator {
       long acknowledgedNumber = acknowledgedNumbers[shard];
       propagatedNumber = Math.min(propagatedNumber, acknowledgedNumber);
       if (acknowledgedNumber < outbox.getLastNumber() && nowNanos >= resendDeadlinesNanos[shard]) {
-        resendDeadlinesNanos[shard] = nowNanos + RESEND_INTERVAL_NANOS;
+        resendDeadlinesNanos[shard] =
+            nowNanos + new ElectionTiming(cluster.getTiming()).getPropagationResendNanos();
         List<EpochChange> changes =
             outbox.getChangesAfter(acknowledgedNumber, MAX_CHANGES_PER_MESSAGE);
         cluster.sendToLeader(

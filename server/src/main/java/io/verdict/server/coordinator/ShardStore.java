@@ -73,6 +73,7 @@ final class ShardStore implements StateMachine.ExternalState {
     final List<Consumer<@Nullable KeyRecord>> keyCallbacks = new ArrayList<>();
     final List<Query<Runnable>> queries = new ArrayList<>();
     final List<Runnable> completionTasks = new ArrayList<>();
+    long submitNanos;
 
     int getOperationCount() {
       return writes.size() + keys.size() + queries.size();
@@ -182,12 +183,19 @@ final class ShardStore implements StateMachine.ExternalState {
     return pendingWriteCount + deferredWriteCount >= MAX_PENDING_WRITES;
   }
 
+  @Override
+  public long getStallNanos() {
+    Batch oldest = submittedBatches.peek();
+    return oldest == null ? 0 : loop.getActiveNanos() - oldest.submitNanos;
+  }
+
   /** Submits the queued operations. An empty batch still drops the expired keys. */
   void submitBatch() {
     Batch submitted = batch;
     long horizonMillis = keyHorizonMillis;
     long baseIndex = logBaseIndex;
     batch = new Batch();
+    submitted.submitNanos = loop.getActiveNanos();
     submittedBatches.add(submitted);
     worker.submit(() -> executeBatch(submitted, horizonMillis, baseIndex));
   }

@@ -29,6 +29,7 @@ import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
+import io.verdict.server.runtime.LoopWatchdog;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.Worker;
 import io.verdict.server.security.AccessPolicy;
@@ -54,6 +55,7 @@ public final class Node {
   private final NodeEnvironment environment;
   private final AccessPolicy accessPolicy;
   private final List<EventLoop> loops;
+  private final LoopWatchdog loopWatchdog;
   private final DataDirectory directory;
   private final WitnessStore witnesses;
   private final Worker identityWorker;
@@ -76,6 +78,7 @@ public final class Node {
     this.environment = environment;
     this.accessPolicy = accessPolicy;
     loops = environment.network().getLoops();
+    loopWatchdog = new LoopWatchdog(loops);
     directory =
         new DataDirectory(
             environment.disk(),
@@ -226,6 +229,7 @@ public final class Node {
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
     RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
 
+    raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
     Controller controller = null;
     Coordinator coordinator = null;
     if (config.roles().contains(Role.CONTROLLER)) {

@@ -1,21 +1,20 @@
 package io.verdict.server.raft;
 
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.message.RaftMessage.Resign;
 import io.verdict.protocol.message.RaftMessage.Vote;
 import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.timing.ElectionTiming;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a replica of an elected group campaigns, how it votes, and when it stops leading.
+ * Decides when a replica of an elected group campaigns, and how it votes.
  *
  * <p>Every campaign except a handover starts with a pre-vote, which followers that have heard from
  * a leader recently reject. A follower may therefore start one on weak evidence, such as a closed
@@ -23,12 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Election {
   private static final Logger LOG = LoggerFactory.getLogger(Election.class);
-
-  /** The delay between the campaigns of nodes of consecutive rank. */
-  private static final long STAGGER_NANOS = MILLISECONDS.toNanos(30);
-
-  /** How long the other nodes of a new group wait for the preferred one to start. */
-  private static final long FOUNDING_DELAY_NANOS = SECONDS.toNanos(3);
 
   /**
    * How often per term a node postpones its campaign for another; that one may be unable to win.
@@ -43,10 +36,18 @@ final class Election {
     VOTE
   }
 
+  /** A pre-vote that arrived just before this node lost the leader too, if it does. */
+  private record EarlyPreVote(
+      Connection connection, int candidateId, Vote request, long arrivalNanos) {}
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
-  private final long timeoutNanos;
+  private final ElectionTiming timing;
+  private final LeaderTimeout leaderTimeout;
+  private final GroupHealth health;
+  private final HandoverPolicy handoverPolicy;
+  private final List<Integer> rejectingNodeIds = new ArrayList<>();
   private final List<Member> grantingMembers = new ArrayList<>();
   private Phase phase = Phase.IDLE;
   private String reason = "start";
@@ -59,38 +60,65 @@ final class Election {
   /** Lengthens the timeout while syncs are too slow for an election to complete within it. */
   private int leaderlessTermCount;
 
-  private long majorityContactNanos;
-  private int successorId = NO_NODE;
-  private long handoverEndNanos;
+  /** How much later than the best candidate this node campaigns. */
+  private long staggerNanos;
 
-  /** When this leader last saw free space on its disk. */
-  private long diskSpaceNanos;
+  /** The candidate that has this node's vote, until a leader is known. */
+  private int supportedCandidateId = NO_NODE;
+
+  private @Nullable EarlyPreVote earlyPreVote;
 
   Election(RaftHost host, RaftReplica replica) {
     this.host = host;
     this.replica = replica;
     log = replica.getReplicaLog();
-    timeoutNanos = host.getConfig().electionTimeoutNanos();
-    long delayNanos = replica.getTerm() == 0 ? FOUNDING_DELAY_NANOS : timeoutNanos;
+    timing = new ElectionTiming(host.getTiming().timing());
+    leaderTimeout = new LeaderTimeout(host, timing);
+    health = new GroupHealth(host, replica, timing);
+    handoverPolicy = new HandoverPolicy(host, replica, health, timing);
+    updateStagger();
+    long delayNanos =
+        replica.getTerm() == 0 ? timing.getFoundingDelayNanos() : leaderTimeout.getNanos();
     setCampaignDelay(getRank(host.getNodeId()) == 0 ? 0 : delayNanos);
+    host.getPeerMonitor().addListener(this::runHeartbeatRound);
   }
 
-  /** Returns 0 for the group's preferred leader. Consecutive groups prefer different nodes. */
+  GroupHealth getHealth() {
+    return health;
+  }
+
+  HandoverPolicy getHandoverPolicy() {
+    return handoverPolicy;
+  }
+
   private int getRank(int nodeId) {
-    Membership membership = log.getMembership();
-    int voterIndex = membership.findVoterIndex(nodeId);
-    int voterCount = membership.voters().size();
-    return voterIndex < 0
-        ? voterCount
-        : Math.floorMod(voterIndex - replica.getGroupId(), voterCount);
+    return log.getMembership().getRank(nodeId, replica.getGroupId());
+  }
+
+  /** Candidates start in the order of their ranks, without gaps for nodes that cannot succeed. */
+  private void updateStagger() {
+    int ownRank = getRank(host.getNodeId());
+    staggerNanos = isImpaired(host.getNodeId()) ? 2 * timing.getPostponementNanos() : 0;
+    for (Member voter : log.getMembership().voters()) {
+      int nodeId = voter.nodeId();
+      if (getRank(nodeId) < ownRank && nodeId != replica.getLeaderId() && !isImpaired(nodeId)) {
+        staggerNanos += timing.getStaggerNanos();
+      }
+    }
+  }
+
+  private boolean isImpaired(int nodeId) {
+    return health.getImpairment(nodeId) != null;
   }
 
   private void setCampaignDelay(long delayNanos) {
-    campaignNanos = host.getNowNanos() + delayNanos + getRank(host.getNodeId()) * STAGGER_NANOS;
+    campaignNanos = host.getNowNanos() + delayNanos + staggerNanos;
   }
 
   private void restartTimeout() {
-    long delayNanos = timeoutNanos * Math.max(1, Math.min(leaderlessTermCount, MAX_BACKOFF_FACTOR));
+    long delayNanos =
+        timing.getCampaignTimeoutNanos()
+            * Math.max(1, Math.min(leaderlessTermCount, MAX_BACKOFF_FACTOR));
     setCampaignDelay(delayNanos + host.getLoop().getRandom().nextLong(delayNanos / 2));
   }
 
@@ -99,23 +127,31 @@ final class Election {
     reason = "the leader was silent";
     leaderlessTermCount = 0;
     postponementCount = 0;
-    leaderLeaseEndNanos = host.getNowNanos() + timeoutNanos * 2 / 3;
-    setCampaignDelay(timeoutNanos);
+    supportedCandidateId = NO_NODE;
+    leaderLeaseEndNanos = host.getNowNanos() + leaderTimeout.getNanos() * 3 / 4;
+    setCampaignDelay(leaderTimeout.getNanos());
   }
 
   /** Starts failover without waiting for the timeout. */
   void onLeaderLoss(String lossReason) {
+    long nowNanos = host.getNowNanos();
     reason = lossReason;
     leaderLeaseEndNanos = 0;
+    supportedCandidateId = NO_NODE;
     setCampaignDelay(0);
-    scheduleCampaign(host.getNowNanos());
+    scheduleCampaign(nowNanos);
+    EarlyPreVote early = earlyPreVote;
+    earlyPreVote = null;
+    if (early != null && nowNanos - early.arrivalNanos < timing.getHeartbeatIntervalNanos()) {
+      handleVote(early.connection, early.candidateId, early.request);
+    }
   }
 
   /** The periodic poll would start the campaign late, and not in the order of the ranks. */
   private void scheduleCampaign(long nowNanos) {
     if (scheduledCampaignNanos != campaignNanos) {
       scheduledCampaignNanos = campaignNanos;
-      host.getLoop().schedule(campaignNanos - nowNanos, host::pollReplicas);
+      host.getLoop().schedule(campaignNanos - nowNanos, () -> poll(host.getNowNanos()));
     }
   }
 
@@ -123,11 +159,11 @@ final class Election {
     phase = Phase.IDLE;
     leaderLeaseEndNanos = 0;
     postponementCount = 0;
+    supportedCandidateId = NO_NODE;
     leaderlessTermCount++;
   }
 
   void onLeadershipEnd() {
-    successorId = NO_NODE;
     reason = "no successor was elected";
     restartTimeout();
   }
@@ -148,20 +184,37 @@ final class Election {
     }
   }
 
-  void poll(long nowNanos) {
+  private void runHeartbeatRound() {
+    if (replica.isClosed()) {
+      return;
+    }
+    long nowNanos = host.getNowNanos();
+    List<Integer> peerIds = replica.getPeerIds();
+    leaderTimeout.updateTimeout(peerIds);
+    health.updateHealth(peerIds, leaderTimeout.getNanos());
+    handoverPolicy.updateCooldown(nowNanos);
+    updateStagger();
     Leader leader = replica.getLeader();
     if (leader != null) {
-      pollLeadership(leader, nowNanos);
-    } else if (nowNanos >= campaignNanos) {
+      leader.getReplicators().forEach(replicator -> replicator.sendPending(true));
+      handoverPolicy.checkLeadership(leader, nowNanos);
+    } else if (health.isUnresponsive(supportedCandidateId)) {
+      onLeaderLoss("the candidate was silent");
+    } else {
+      poll(nowNanos);
+    }
+  }
+
+  void poll(long nowNanos) {
+    if (replica.isClosed() || replica.getLeader() != null) {
+      return;
+    }
+    if (nowNanos >= campaignNanos) {
       requestPreVotes();
     } else if (phase == Phase.PRE_VOTE) {
       sendRequests();
-    } else {
-      // Connections are opened in advance, so that a campaign does not wait for handshakes.
-      replica.getPeerIds().forEach(nodeId -> host.getOpenConnection(nodeId, replica.getGroupId()));
-      if (campaignNanos - nowNanos < RaftHost.POLL_INTERVAL_NANOS) {
-        scheduleCampaign(nowNanos);
-      }
+    } else if (campaignNanos - nowNanos < timing.getHeartbeatIntervalNanos()) {
+      scheduleCampaign(nowNanos);
     }
   }
 
@@ -176,7 +229,9 @@ final class Election {
 
   private void requestPreVotes() {
     // A candidate cannot win before its own sync, so it lets a node with a working disk go first.
-    if (!isEligible() || host.getStore().getStallNanos() > timeoutNanos / 8) {
+    boolean isOverdue = host.getNowNanos() - campaignNanos >= timing.getPostponementNanos();
+    long maxStallNanos = isOverdue ? timing.getPostponementNanos() : timing.getStaggerNanos();
+    if (!isEligible() || host.getStore().getStallNanos() > maxStallNanos) {
       return;
     }
     phase = Phase.PRE_VOTE;
@@ -191,6 +246,7 @@ final class Election {
     replica.startTerm(term, host.getNodeId());
     phase = Phase.VOTE;
     grantingMembers.clear();
+    rejectingNodeIds.clear();
     restartTimeout();
     sendRequests();
     LOG.info("Campaigning: groupId={}, term={}, reason={}", replica.getGroupId(), term, reason);
@@ -233,7 +289,7 @@ final class Election {
         "Elected: groupId={}, term={}, reason={}", replica.getGroupId(), replica.getTerm(), reason);
     phase = Phase.IDLE;
     leaderlessTermCount = 0;
-    majorityContactNanos = host.getNowNanos() + timeoutNanos;
+    handoverPolicy.onLeadershipStart();
     host.countElection();
     replica.becomeLeader();
   }
@@ -241,6 +297,9 @@ final class Election {
   void handleVote(Connection connection, int candidateId, Vote request) {
     int logOrder = log.compareToEnd(request.lastIndex(), request.lastTerm());
     if (request.preVote()) {
+      if (host.getNowNanos() < leaderLeaseEndNanos) {
+        earlyPreVote = new EarlyPreVote(connection, candidateId, request, host.getNowNanos());
+      }
       sendResponse(connection, true, decidePreVote(candidateId, request.term(), logOrder));
       return;
     }
@@ -250,6 +309,7 @@ final class Election {
       return;
     }
     replica.recordVote(candidateId);
+    supportedCandidateId = health.isUnresponsive(candidateId) ? NO_NODE : candidateId;
     phase = Phase.IDLE;
     restartTimeout();
     host.runAfterSync(
@@ -264,7 +324,10 @@ final class Election {
       return false;
     }
     if (logOrder > 0) {
-      if (phase == Phase.IDLE && postponementCount == 0 && replica.getLeaderId() != NO_NODE) {
+      if (phase == Phase.IDLE
+          && postponementCount == 0
+          && replica.getLeaderId() != NO_NODE
+          && !isImpaired(host.getNodeId())) {
         requestPreVotes();
       }
       return false;
@@ -275,7 +338,7 @@ final class Election {
         && postponementCount++ < MAX_POSTPONEMENT_COUNT) {
       long previousCampaignNanos = phase == Phase.IDLE ? campaignNanos : 0;
       phase = Phase.IDLE;
-      setCampaignDelay(timeoutNanos / 3);
+      setCampaignDelay(timing.getPostponementNanos());
       campaignNanos = Math.max(campaignNanos, previousCampaignNanos);
     }
     return true;
@@ -300,100 +363,32 @@ final class Election {
             : phase == Phase.VOTE && response.term() == replica.getTerm();
     if (current && response.granted()) {
       countVote(Member.createFromPeer(connection, response.generation()));
+    } else if (current && phase == Phase.VOTE) {
+      countRejection(Member.createFromPeer(connection, response.generation()).nodeId());
     }
   }
 
-  private void pollLeadership(Leader leader, long nowNanos) {
-    if (!host.getStore().isDiskFull()) {
-      diskSpaceNanos = nowNanos;
-    }
-    if (leader.isInContactWithMajority()) {
-      majorityContactNanos = nowNanos;
-    } else if (nowNanos - majorityContactNanos >= timeoutNanos / 2) {
-      resign(leader, NO_NODE, "it lost contact with a majority");
-      return;
-    }
-    for (Replicator replicator : leader.getReplicators()) {
-      replicator.sendPending(true);
-    }
-    if (successorId != NO_NODE) {
-      continueHandover(leader);
-    } else if (host.isDiskStalled()) {
-      startHandover(leader, NO_NODE, "its disk is stalled");
-    } else if (nowNanos - Math.max(leader.getStartNanos(), diskSpaceNanos) >= timeoutNanos) {
-      // Heartbeats have by now shown which followers are full too; a new link does not know it.
-      startHandover(leader, NO_NODE, "its disk is full");
-    } else if (!log.getCommittedMembership().voters().contains(replica.getMember())
-        && log.isMembershipCommitted()) {
-      startHandover(leader, NO_NODE, "it is no longer a voter");
-    } else {
-      rebalanceLeadership(leader, nowNanos);
-    }
-  }
-
-  private void rebalanceLeadership(Leader leader, long nowNanos) {
-    for (Replicator replicator : leader.getReplicators()) {
-      PeerLink link = replicator.getLink();
-      long delayNanos = host.getConfig().rebalanceDelayNanos();
-      if (link != null
-          && getRank(replicator.getNodeId()) == 0
-          && log.getMembership().rejoiningNodeIds().isEmpty()
-          && nowNanos - link.getHealthySinceNanos() >= delayNanos
-          && nowNanos - leader.getStartNanos() >= delayNanos) {
-        startHandover(leader, replicator.getNodeId(), "the preferred leader is healthy");
-        return;
-      }
-    }
-  }
-
-  /** Hands over to {@code nodeId}, or to the best follower if -1, provided that it is caught up. */
-  void startHandover(Leader leader, int nodeId, String handoverReason) {
-    Replicator successor =
-        leader.getReplicators().stream()
-            .filter(replicator -> nodeId == NO_NODE || replicator.getNodeId() == nodeId)
-            .filter(replicator -> replicator.isVoter() && replicator.isHealthy())
-            .filter(replicator -> nodeId != NO_NODE || leader.isCaughtUp(replicator))
-            .max(Comparator.comparingLong(Replicator::getMatchIndex))
-            .orElse(null);
-    if (successor != null) {
-      successorId = successor.getNodeId();
-      reason = handoverReason;
-      handoverEndNanos = host.getNowNanos() + timeoutNanos;
-      continueHandover(leader);
-    }
-  }
-
-  private void continueHandover(Leader leader) {
-    leader.flush();
-    Replicator successor = leader.findReplicator(successorId);
-    if (successor != null && successor.hasSentAllEntries() && leader.isCaughtUp(successor)) {
-      // The connection is ordered, so the successor has the whole log when it campaigns.
-      resign(leader, successorId, reason);
-    } else if (host.getNowNanos() >= handoverEndNanos) {
-      successorId = NO_NODE;
+  /** Repeats a lost election early, but late enough to hear from a winner first. */
+  private void countRejection(int nodeId) {
+    rejectingNodeIds.add(nodeId);
+    boolean mayWin =
+        log.getMembership()
+            .hasMajority(
+                voter ->
+                    !rejectingNodeIds.contains(voter.nodeId())
+                        && !health.isUnresponsive(voter.nodeId()));
+    if (!mayWin && leaderlessTermCount <= 1) {
+      setCampaignDelay(timing.getPostponementNanos());
     }
   }
 
   /** Stops leading without a successor, and leaves the next election to the other voters. */
-  void deposeLeader(Leader leader) {
-    resign(leader, NO_NODE, "it was deposed");
-    abstentionEndNanos = host.getNowNanos() + 2 * timeoutNanos;
-  }
-
-  private void resign(Leader leader, int nextLeaderId, String resignReason) {
-    LOG.info(
-        "Resigning: groupId={}, term={}, successorId={}, reason={}",
-        replica.getGroupId(),
-        replica.getTerm(),
-        nextLeaderId,
-        resignReason);
-    for (Replicator replicator : leader.getReplicators()) {
-      PeerLink link = replicator.getLink();
-      if (link != null) {
-        link.getConnection()
-            .send(new Resign(replica.getGroupId(), replica.getTerm(), nextLeaderId));
-      }
+  void deposeLeader() {
+    Leader leader = replica.getLeader();
+    if (leader == null) {
+      return;
     }
-    replica.stopLeading();
+    handoverPolicy.resign(leader, NO_NODE, "it was deposed");
+    abstentionEndNanos = host.getNowNanos() + 2 * timing.getCampaignTimeoutNanos();
   }
 }

@@ -55,6 +55,12 @@ record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
     return -1;
   }
 
+  /** Returns 0 for a group's preferred leader. Consecutive groups prefer different nodes. */
+  int getRank(int nodeId, int groupId) {
+    int voterIndex = findVoterIndex(nodeId);
+    return voterIndex < 0 ? voters.size() : Math.floorMod(voterIndex - groupId, voters.size());
+  }
+
   int[] getNodeIds() {
     return IntStream.concat(
             voters.stream().mapToInt(Member::nodeId), rejoiningNodeIds.stream().mapToInt(id -> id))

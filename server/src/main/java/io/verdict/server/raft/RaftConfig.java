@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * Timeouts and limits of replication. Timeouts are measured in time that excludes own pauses.
  *
- * @param electionTimeoutNanos how long a follower waits for an elected leader before it campaigns
  * @param contactTimeoutNanos how long a follower may be silent and still count towards a quorum
  * @param stallTimeoutNanos how long a leader's disk, or its commit index, may make no progress
  * @param rebalanceDelayNanos how long a node must be healthy before leadership returns to it
@@ -19,7 +18,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param catchUpBytesPerSecond the rate at which one event loop reads its disk for other replicas
  */
 public record RaftConfig(
-    long electionTimeoutNanos,
     long contactTimeoutNanos,
     long stallTimeoutNanos,
     long rebalanceDelayNanos,
@@ -30,7 +28,6 @@ public record RaftConfig(
     long catchUpBytesPerSecond) {
   public static final RaftConfig DEFAULT =
       new RaftConfig(
-          MILLISECONDS.toNanos(800),
           MILLISECONDS.toNanos(1500),
           SECONDS.toNanos(3),
           SECONDS.toNanos(30),

@@ -13,11 +13,13 @@ import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
+import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,8 @@ public final class RaftHost implements ReplicaHost {
   private final ArrayDeque<RaftReplica> pollQueue = new ArrayDeque<>();
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
   private final Runnable flushTask = this::flushReplicas;
+  private LongSupplier otherLoopStallSource = () -> 0;
+  private @Nullable LossMeter lossMeter;
   private boolean flushScheduled;
   private boolean extraPollScheduled;
   private boolean diskStalled;
@@ -151,7 +156,38 @@ public final class RaftHost implements ReplicaHost {
    * not campaign in the election that follows.
    */
   public void deposeLeaders() {
-    electedReplicas.forEach(RaftReplica::deposeLeader);
+    for (RaftReplica replica : electedReplicas) {
+      getLoop().runBeforeFlush(requireNonNull(replica.getElection())::deposeLeader);
+    }
+  }
+
+  /** Returns the controllers that this loop's elected groups judge unfit to lead, by node id. */
+  public List<Impairment> getControllerImpairments() {
+    Map<Integer, Impairment> impairments = new TreeMap<>();
+    for (RaftReplica replica : electedReplicas) {
+      for (Impairment impairment :
+          requireNonNull(replica.getElection()).getHealth().getImpairments()) {
+        impairments.putIfAbsent(impairment.nodeId(), impairment);
+      }
+    }
+    return List.copyOf(impairments.values());
+  }
+
+  /** Sets the source of the time for which another event loop of this node has been stalled. */
+  public void setOtherLoopStallSource(LongSupplier source) {
+    otherLoopStallSource = source;
+  }
+
+  /** Starts to measure at the first call, so that loops without elected groups do not. */
+  int getLossPerMille() {
+    if (lossMeter == null) {
+      lossMeter = new LossMeter(getLoop(), timing);
+    }
+    return lossMeter.getLossPerMille();
+  }
+
+  long getOtherLoopStallNanos() {
+    return otherLoopStallSource.getAsLong();
   }
 
   /** The groups that a loop leads with a quorum, and how many of them lack a caught-up voter. */

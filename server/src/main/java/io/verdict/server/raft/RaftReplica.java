@@ -16,6 +16,7 @@ import io.verdict.protocol.message.RaftMessage.FetchEntries;
 import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
 import io.verdict.protocol.message.RaftMessage.FetchedEntries;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.HealthReport;
 import io.verdict.protocol.message.RaftMessage.NewerTerm;
 import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
 import io.verdict.protocol.message.RaftMessage.Resign;
@@ -176,6 +177,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
       election.handleVote(connection, senderId, vote);
     } else if (message instanceof VoteResponse response && election != null) {
       election.handleVoteResponse(connection, response);
+    } else if (message instanceof HealthReport report && election != null) {
+      election.getHealth().handleReport(senderId, report);
     } else if (message instanceof FetchEntries request) {
       getExporter().handleFetchEntries(connection, senderId, request.firstIndex());
     } else if (message instanceof FetchSnapshot request) {
@@ -394,13 +397,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     }
   }
 
-  void deposeLeader() {
-    runDeferred(
-        () -> {
-          if (election != null && leader != null) {
-            election.deposeLeader(leader);
-          }
-        });
+  @Nullable Election getElection() {
+    return election;
   }
 
   @Override
@@ -408,7 +406,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     runDeferred(
         () -> {
           if (election != null && leader != null) {
-            election.startHandover(leader, nodeId, "a transfer was requested");
+            election.getHandoverPolicy().startHandover(leader, nodeId, "a transfer was requested");
           }
         });
   }

@@ -75,6 +75,11 @@ public interface StateMachine {
     default boolean isBacklogged() {
       return false;
     }
+
+    /** Returns for how long the oldest incomplete operation has been waiting, or 0. */
+    default long getStallNanos() {
+      return 0;
+    }
   }
 
   /** A part of the external state; {@code nextCursor} is null for the last. */

@@ -77,7 +77,6 @@ record ClusterPlan(
   private static RaftConfig drawRaftConfig(RunContext context) {
     RaftConfig defaults = RaftConfig.DEFAULT;
     return new RaftConfig(
-        defaults.electionTimeoutNanos(),
         defaults.contactTimeoutNanos(),
         defaults.stallTimeoutNanos(),
         context.drawDuration(3_000, 30_000).toNanos(),

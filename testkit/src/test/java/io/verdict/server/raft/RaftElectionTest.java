@@ -107,7 +107,7 @@ class RaftElectionTest {
     startCluster(seed);
 
     assertThat(measureFailoverMillis(node -> node.process.pauseFor(Duration.ofSeconds(5))))
-        .isLessThan(1100);
+        .isLessThan(260);
     cluster.runForMillis(10_000);
     assertThat(cluster.getReplica(1, SHARD).getTerm()).isEqualTo(2);
     assertThat(cluster.getReplica(1, SHARD).isLeader()).isFalse();
@@ -135,7 +135,7 @@ class RaftElectionTest {
               node.stallDisk(Duration.ofMinutes(1));
               cluster.commitCommands(node.getReplica(SHARD), 10);
             });
-    assertThat(failoverMillis).isBetween(3000L, 3500L);
+    assertThat(failoverMillis).isBetween(1100L, 1500L);
   }
 
   @Test
@@ -154,7 +154,7 @@ class RaftElectionTest {
     long failoverMillis =
         measureFailoverMillis(
             node -> cluster.filter = (sourceId, targetId, message) -> targetId == node.nodeId);
-    assertThat(failoverMillis).isLessThan(2500);
+    assertThat(failoverMillis).isLessThan(1500);
   }
 
   @Test

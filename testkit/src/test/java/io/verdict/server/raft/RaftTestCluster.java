@@ -22,7 +22,6 @@ final class RaftTestCluster {
   /** The default timeouts, with limits so small that a few entries reach them. */
   static final RaftConfig SMALL_LIMITS =
       new RaftConfig(
-          RaftConfig.DEFAULT.electionTimeoutNanos(),
           RaftConfig.DEFAULT.contactTimeoutNanos(),
           RaftConfig.DEFAULT.stallTimeoutNanos(),
           RaftConfig.DEFAULT.rebalanceDelayNanos(),

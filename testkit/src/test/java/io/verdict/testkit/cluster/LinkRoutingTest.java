@@ -47,7 +47,9 @@ class LinkRoutingTest {
     for (int relayId : List.of(0, 2, 3, 4, 6, 7)) {
       scenario.cluster.nodes.get(relayId).getProcess().pauseFor(Duration.ofSeconds(5));
       scenario.runFor(Duration.ofSeconds(4));
-      assertThat(load.measureLatencies(Duration.ofMillis(400)).getMaxMillis()).isLessThan(500);
+      assertThat(load.measureLatencies(Duration.ofMillis(400)).getMaxMillis())
+          .as("while node %d is paused", relayId)
+          .isLessThan(500);
       scenario.runFor(Duration.ofSeconds(3));
     }
   }

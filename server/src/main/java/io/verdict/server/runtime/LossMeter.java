@@ -1,4 +1,4 @@
-package io.verdict.server.controller;
+package io.verdict.server.runtime;
 
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.PacketCounts;
@@ -10,15 +10,16 @@ import java.util.ArrayDeque;
  * hardly show loss, because a busy connection repairs it at once; a client's connection has few
  * packets, and waits for a retransmission timeout.
  */
-final class LossMeter {
+public final class LossMeter {
   private static final int WINDOW_SAMPLE_COUNT = 7;
+  private static final int MARGIN_PER_MILLE = 8;
 
   private final EventLoop loop;
   private final ArrayDeque<Integer> samplesPerMille = new ArrayDeque<>();
   private PacketCounts previousCounts;
   private int lossPerMille;
 
-  LossMeter(EventLoop loop, ReplicationTiming timing) {
+  public LossMeter(EventLoop loop, ReplicationTiming timing) {
     this.loop = loop;
     previousCounts = loop.getPacketCounts();
     loop.scheduleRepeating(timing.getHeartbeatIntervalNanos(), this::addSample);
@@ -27,8 +28,13 @@ final class LossMeter {
   /**
    * Returns the median of the recent intervals, so that one burst of retransmissions is ignored.
    */
-  int getLossPerMille() {
+  public int getLossPerMille() {
     return lossPerMille;
+  }
+
+  /** Returns whether a node's loss is far above {@code peerPerMille}, the highest of its peers. */
+  public static boolean isExcessive(int ownPerMille, int peerPerMille) {
+    return ownPerMille > 2 * peerPerMille + MARGIN_PER_MILLE;
   }
 
   private void addSample() {

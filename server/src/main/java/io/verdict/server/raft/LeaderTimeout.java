@@ -1,0 +1,71 @@
+package io.verdict.server.raft;
+
+import io.verdict.protocol.timing.ElectionTiming;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How long an elected leader may be silent. The timeout grows while pauses are common, as on a
+ * saturated machine, where another leader would pause too. One peer's pauses do not extend it.
+ */
+final class LeaderTimeout {
+  private final RaftHost host;
+  private final ElectionTiming timing;
+  private final Map<Integer, PauseHistory> peerPauses = new TreeMap<>();
+  private final PauseHistory ownPauses = new PauseHistory();
+  private long lastUpdateNanos;
+  private long timeoutNanos;
+
+  LeaderTimeout(RaftHost host, ElectionTiming timing) {
+    this.host = host;
+    this.timing = timing;
+    lastUpdateNanos = host.getLoop().getMonotonicNanos();
+    timeoutNanos = timing.getMinLeaderTimeoutNanos();
+  }
+
+  long getNanos() {
+    return timeoutNanos;
+  }
+
+  /** Must be called once per heartbeat interval. */
+  void updateTimeout(List<Integer> peerIds) {
+    long nowNanos = host.getLoop().getMonotonicNanos();
+    ownPauses.addPause(nowNanos - lastUpdateNanos - timing.getHeartbeatIntervalNanos(), nowNanos);
+    lastUpdateNanos = nowNanos;
+    long longestNanos = ownPauses.longestNanos;
+    long secondLongestNanos = ownPauses.longestNanos;
+    for (int peerId : peerIds) {
+      PauseHistory history = peerPauses.computeIfAbsent(peerId, unused -> new PauseHistory());
+      history.recordSilence(host.getPeerMonitor().getSilenceNanos(peerId), nowNanos);
+      secondLongestNanos =
+          Math.max(secondLongestNanos, Math.min(longestNanos, history.longestNanos));
+      longestNanos = Math.max(longestNanos, history.longestNanos);
+    }
+    timeoutNanos =
+        Math.max(
+            timing.getMinLeaderTimeoutNanos(),
+            Math.min(2 * secondLongestNanos, timing.getMaxLeaderTimeoutNanos()));
+  }
+
+  /** The longest recent pause of one node. */
+  private final class PauseHistory {
+    long longestNanos;
+    private long expiryNanos;
+    private long silenceNanos;
+
+    void recordSilence(long currentSilenceNanos, long nowNanos) {
+      addPause(currentSilenceNanos < silenceNanos ? silenceNanos : 0, nowNanos);
+      silenceNanos = currentSilenceNanos;
+    }
+
+    void addPause(long pauseNanos, long nowNanos) {
+      // A longer pause was an outage, which says nothing about the delays of healthy nodes.
+      if (pauseNanos <= timing.getReportLifetimeNanos()
+          && (pauseNanos >= longestNanos || nowNanos >= expiryNanos)) {
+        longestNanos = pauseNanos;
+        expiryNanos = nowNanos + timing.getMemoryNanos();
+      }
+    }
+  }
+}

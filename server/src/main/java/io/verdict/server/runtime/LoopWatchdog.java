@@ -1,0 +1,46 @@
+package io.verdict.server.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.net.EventLoop;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Lets each event loop of a node notice that another one has stalled. It counts ticks rather than
+ * time, so a pause of the whole process is no stall. It is thread-safe.
+ */
+public final class LoopWatchdog {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+
+  private final int loopCount;
+
+  /** At {@code observer * loopCount + observed}: the observer's ticks since the other's last. */
+  private final AtomicLongArray missedTickCounts;
+
+  public LoopWatchdog(List<EventLoop> loops) {
+    loopCount = loops.size();
+    missedTickCounts = new AtomicLongArray(loopCount * loopCount);
+    for (int index = 0; index < loopCount && loopCount > 1; index++) {
+      int loopIndex = index;
+      EventLoop loop = loops.get(loopIndex);
+      loop.execute(() -> loop.scheduleRepeating(TICK_NANOS, () -> recordTick(loopIndex)));
+    }
+  }
+
+  /** Returns the longest time for which another loop has not run while {@code loopIndex} has. */
+  public long getStallNanos(int loopIndex) {
+    long maxTickCount = 0;
+    for (int observed = 0; observed < loopCount; observed++) {
+      maxTickCount = Math.max(maxTickCount, missedTickCounts.get(loopIndex * loopCount + observed));
+    }
+    return maxTickCount * TICK_NANOS;
+  }
+
+  private void recordTick(int loopIndex) {
+    for (int other = 0; other < loopCount; other++) {
+      missedTickCounts.incrementAndGet(loopIndex * loopCount + other);
+      missedTickCounts.set(other * loopCount + loopIndex, 0);
+    }
+  }
+}
