@@ -23,6 +23,8 @@ public final class MessageCodec {
               AuditMessage.class,
               9,
               TunnelMessage.class,
+              14,
+              TraceMessage.class,
               15,
               FaultMessage.class));
 

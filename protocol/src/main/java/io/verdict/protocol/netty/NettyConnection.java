@@ -26,6 +26,7 @@ import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Credentials;
+import io.verdict.protocol.trace.Tracer;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -118,6 +119,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (closed) {
       return;
     }
+    Tracer.recordSend(message);
     ByteWriter writer = loop.encodeBuffer;
     writer.clear();
     MessageCodec.INSTANCE.encode(message, writer);

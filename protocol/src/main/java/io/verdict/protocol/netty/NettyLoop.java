@@ -16,6 +16,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.Credentials;
+import io.verdict.protocol.trace.Tracer;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -262,10 +263,13 @@ public final class NettyLoop implements EventLoop {
     long endNanos = getMonotonicNanos();
     pacer.recordEvents(Math.max(ioEventCount, receivedMessageCount) + taskCount, endNanos);
     long waitNanos = pacer.getWaitNanos(endNanos - startNanos);
+    long parkedNanos = 0;
     if (waitNanos > 0) {
       LockSupport.parkNanos(waitNanos);
-      pacer.recordWakeUpDelay(getMonotonicNanos() - endNanos - waitNanos);
+      parkedNanos = getMonotonicNanos() - endNanos;
+      pacer.recordWakeUpDelay(parkedNanos - waitNanos);
     }
+    Tracer.recordPacing(parkedNanos);
   }
 
   private void runDueTimers() {

@@ -8,6 +8,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.EnumCounter;
@@ -139,9 +140,11 @@ public final class WriteHandler {
   void handleNativeWrite(Connection connection, Write write) {
     int groupId = write.groupId();
     long sequence = write.writeSequence();
+    TransactionId transactionId = write.transactionId();
     WriteCallback callback =
         (error, baseOffset) -> {
           results.incrementCount(error);
+          Tracer.recordDurableWrite(transactionId, groupId, baseOffset);
           connection.send(new WriteResponse(groupId, sequence, error, baseOffset));
         };
     byte[] batch = write.batch();

@@ -1,7 +1,9 @@
 package io.verdict.server.kafka;
 
+import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.trace.Tracer;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -31,6 +33,7 @@ final class FetchResponseBuilder {
    * reaches it.
    */
   void addPartition(SessionPartition partition, MemoryRecords records, Errors error) {
+    Tracer.recordOffset(Stage.FETCHED, partition.groupId, partition.bufferOffset);
     // The last stable offset can drop at a failover, and a consumer's lag must not be negative.
     long endOffset =
         error == Errors.NONE ? Math.max(partition.lastStableOffset, partition.bufferOffset) : -1;

@@ -1,5 +1,7 @@
 package io.verdict.server.kafka;
 
+import io.verdict.protocol.message.TraceMessage.Stage;
+import io.verdict.protocol.trace.Tracer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -67,6 +69,10 @@ final class PartitionWatch {
     this.sessionLoopIndex = sessionLoopIndex;
     this.awaitsFirstRead = awaitsFirstRead;
     this.budget = budget;
-    this.listener = listener;
+    this.listener =
+        (watch, update) -> {
+          Tracer.recordOffset(Stage.READABLE, groupId, update.lastStableOffset());
+          listener.accept(watch, update);
+        };
   }
 }

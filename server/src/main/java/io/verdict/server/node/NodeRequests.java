@@ -5,8 +5,10 @@ import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.message.NodeMessage.RecoveryReport;
+import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.LoopContext;
@@ -22,6 +24,7 @@ record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSup
   void registerHandlers() {
     context.dispatcher().register(GetNodeStatus.class, this::reportStatus);
     context.dispatcher().register(RecoverGroups.class, this::recoverGroups);
+    context.dispatcher().register(TraceMessage.TakeTrace.class, Tracer::answerRequest);
   }
 
   private void reportStatus(Connection connection, GetNodeStatus request) {

@@ -6,6 +6,8 @@ import io.verdict.protocol.message.ControllerMessage.ProtocolError;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.trace.Tracer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -59,6 +61,7 @@ public final class MessageDispatcher implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
+    Tracer.recordReceipt(message);
     BiConsumer<Connection, Message> handler = handlers.get(message.getClass());
     boolean fromClient = connection.getPeer().node() == null;
     if (handler != null && !(fromClient && message instanceof Message.NodeOnly)) {

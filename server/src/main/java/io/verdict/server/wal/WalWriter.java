@@ -1,6 +1,7 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.runtime.Disk.DiskFullException;
 import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.Worker;
@@ -174,7 +175,9 @@ final class WalWriter {
     file.sync();
     offset += frameBytes;
     sealNeeded = true;
-    syncLatency.recordDuration(clock.getMonotonicNanos() - startNanos);
+    long durationNanos = clock.getMonotonicNanos() - startNanos;
+    syncLatency.recordDuration(durationNanos);
+    Tracer.recordFsync(durationNanos);
   }
 
   /** Without a spare file the current one grows, which is slower but never waits. */

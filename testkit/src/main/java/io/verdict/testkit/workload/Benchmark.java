@@ -1,5 +1,6 @@
 package io.verdict.testkit.workload;
 
+import io.verdict.protocol.message.TraceMessage.TraceEvent;
 import io.verdict.protocol.net.Address;
 import io.verdict.testkit.history.CheckResult;
 import io.verdict.testkit.history.ClockMapping;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -41,6 +43,8 @@ public final class Benchmark {
   private final BenchmarkOptions options;
   private final List<FileHistory.Stream> streams = new ArrayList<>();
   private final Map<String, Long> answerCounts = new TreeMap<>();
+  private final List<TraceEvent> traceEvents = new ArrayList<>();
+  private List<List<Integer>> groupIdsByTopic = List.of();
 
   /** Null if the workload has no faults. */
   private @Nullable FaultRunner faultRunner;
@@ -94,13 +98,15 @@ public final class Benchmark {
       throws IOException, InterruptedException, ExecutionException {
     try (ClusterAdmin cluster = openCluster();
         LocalProcesses local = new LocalProcesses();
-        ProcessGroup processes = new ProcessGroup()) {
+        ProcessGroup processes = new ProcessGroup();
+        TraceCollector traces = openTraceCollector(cluster)) {
       createTopics(cluster);
       long runId = new SecureRandom().nextLong();
       if (!workload.faults().isEmpty()) {
         faultRunner = new FaultRunner(workload, options.bootstrapServers(), runId);
       }
       var consumers = ConsumerPlanner.planConsumers(workload, options.bootstrapServers(), runId);
+      groupIdsByTopic = workload.topics().stream().map(cluster::getGroupIds).toList();
       joinProcesses(cluster, local, processes);
       processes.prepareProcesses(workload, runId, consumers);
 
@@ -111,6 +117,7 @@ public final class Benchmark {
       followLoad(monitor, faultRunner == null ? faults : faultRunner, originNanos);
       monitor.awaitOutcomes();
       monitor.awaitDeliveries();
+      traceEvents.addAll(traces.getEvents(originNanos));
       collectHistory(processes, originNanos);
       return monitor;
     } finally {
@@ -118,6 +125,12 @@ public final class Benchmark {
         faultRunner.close();
       }
     }
+  }
+
+  private TraceCollector openTraceCollector(ClusterAdmin cluster) {
+    boolean isTraced = workload.timelinePeriod() > 0 && options.driverType() == DriverType.NATIVE;
+    return new TraceCollector(
+        workload, options.bootstrapServers(), isTraced ? cluster.getTracedAddresses() : Set.of());
   }
 
   private void createTopics(ClusterAdmin cluster) throws ExecutionException, InterruptedException {
@@ -183,6 +196,7 @@ public final class Benchmark {
     for (ProcessLink.Results results :
         processes.sendToAll(link -> link.collectResults(options.outputDirectory(), originNanos))) {
       streams.addAll(results.streams());
+      traceEvents.addAll(results.traceEvents());
       results.reasonCounts().forEach((key, count) -> answerCounts.merge(key, count, Long::sum));
     }
   }
@@ -194,11 +208,13 @@ public final class Benchmark {
         faultRunner == null ? List.of() : faultRunner.getOccurrences();
     FaultStatistics faultStatistics = new FaultStatistics(occurrences);
     ImpactStatistics impacts = new ImpactStatistics(workload, occurrences);
+    TimelineStatistics timeline =
+        new TimelineStatistics(workload.warmup(), traceEvents, groupIdsByTopic);
     CheckResult check =
         HistoryChecker.checkHistory(
             FileHistory.writeManifest(directory, streams),
             directory,
-            statistics.andThen(faultStatistics).andThen(impacts));
+            statistics.andThen(faultStatistics).andThen(impacts).andThen(timeline));
     FaultReport faults =
         faultRunner == null ? null : faultRunner.createReport(faultStatistics, impacts);
     statistics.writeFiles(directory);
@@ -214,6 +230,7 @@ public final class Benchmark {
         summarizeCpu(monitor.serverCpu, commitRate),
         summarizeCpu(monitor.loadCpu, commitRate),
         answerCounts,
+        timeline.getTimeline(),
         faults,
         check,
         directory.toString(),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     reader. A failed checkout is infinite, and intended aborts are left out
  * @param commitLatency the duration of commit calls that were not refused
  * @param answerCounts answers other than a commit call's {@code COMMITTED}, over the whole run
+ * @param timeline null if no checkout was sampled
  * @param faults null if the workload has none
  * @param timeSeries one entry per second of load, including the warm-up
  */
@@ -27,6 +28,7 @@ public record BenchmarkReport(
     Cpu serverCpu,
     Cpu loadCpu,
     Map<String, Long> answerCounts,
+    @Nullable Timeline timeline,
     @Nullable FaultReport faults,
     CheckResult check,
     String outputDirectory,
@@ -102,6 +104,9 @@ public record BenchmarkReport(
       text.append("Other answers, including the warm-up:\n");
       answerCounts.forEach(
           (answer, count) -> text.append("  %,12d  %s\n".formatted(count, answer)));
+    }
+    if (timeline != null) {
+      text.append(timeline.formatText());
     }
     if (faults != null) {
       text.append(faults.formatText());

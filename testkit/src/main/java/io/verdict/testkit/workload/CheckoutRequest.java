@@ -1,6 +1,10 @@
 package io.verdict.testkit.workload;
 
+import static io.verdict.testkit.history.Event.Result.COMMITTED;
+
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.testkit.history.Event.Answer;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Begin;
@@ -297,6 +301,11 @@ final class CheckoutRequest {
             reply.retried(),
             reply.winnerDigest(),
             reply.positionDigest()));
+    if (call == Call.COMMIT
+        && reply.result() == Result.COMMITTED
+        && reply.handle() instanceof TransactionHandle handle) {
+      Tracer.recordAnswer(handle.transactionId(), checkout.id);
+    }
     if (call == Call.COMMIT && reply.result() != Result.REFUSED) {
       context.counters.commitMicros.recordValue(
           TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos));

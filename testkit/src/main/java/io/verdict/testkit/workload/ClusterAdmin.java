@@ -1,7 +1,10 @@
 package io.verdict.testkit.workload;
 
+import io.verdict.protocol.net.Address;
 import io.verdict.testkit.workload.Workload.Topic;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
 /** What a benchmark needs from the cluster under test, besides producers and consumers. */
@@ -17,6 +20,16 @@ interface ClusterAdmin extends AutoCloseable {
 
   /** Returns the CPU time of each server process that answers promptly, by a unique id. */
   Map<Long, Long> readCpuNanos() throws InterruptedException;
+
+  /** Returns the nodes that record trace events. */
+  default Set<Address> getTracedAddresses() {
+    return Set.of();
+  }
+
+  /** Returns the ids by which trace events name the partitions of {@code topic}. */
+  default List<Integer> getGroupIds(Topic topic) {
+    return List.of();
+  }
 
   @Override
   void close();

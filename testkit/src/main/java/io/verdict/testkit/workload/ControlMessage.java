@@ -1,6 +1,7 @@
 package io.verdict.testkit.workload;
 
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.message.TraceMessage.TraceEvent;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -42,7 +43,10 @@ public sealed interface ControlMessage {
   @Tag(6)
   record GetCounts() implements ControlMessage {}
 
-  /** Totals since the start, except for the commit latency, which is since the previous request. */
+  /**
+   * Totals since the start, except for the commit latency and the trace, which are since the
+   * previous request.
+   */
   @Tag(7)
   record Counts(
       long arrivedCheckouts,
@@ -53,7 +57,8 @@ public sealed interface ControlMessage {
       long committedRecords,
       long deliveredRecords,
       long commitP99Micros,
-      long cpuNanos)
+      long cpuNanos,
+      List<TraceEvent> traceEvents)
       implements ControlMessage {}
 
   /** Lets the consumers read up to the end of their partitions. */

@@ -1,7 +1,6 @@
 package io.verdict.testkit.workload;
 
 import io.verdict.testkit.workload.ControlMessage.Counts;
-import io.verdict.testkit.workload.ControlMessage.GetCounts;
 import io.verdict.testkit.workload.Progress.Phase;
 import java.io.IOException;
 import java.time.Duration;
@@ -124,7 +123,7 @@ final class LoadMonitor {
     counts =
         processes.sendToAll(
             link -> {
-              Counts processCounts = link.sendRequest(new GetCounts(), Counts.class);
+              Counts processCounts = link.readCounts();
               link.sampleClock(CLOCK_SAMPLES_PER_SECOND);
               return processCounts;
             });

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.testkit.history.HistoryWriter;
 import io.verdict.testkit.workload.ControlMessage.ConsumerTask;
 import io.verdict.testkit.workload.ControlMessage.Counts;
@@ -151,7 +152,8 @@ final class LoadRunner {
         counters.committedRecords.sum(),
         counters.deliveredRecords.sum(),
         counters.commitMicros.getIntervalHistogram().getValueAtPercentile(99),
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        Tracer.takeEvents(workload.timelinePeriod()));
   }
 
   void drainAndStop(Duration timeout) throws InterruptedException, ExecutionException, IOException {

@@ -1,11 +1,14 @@
 package io.verdict.testkit.workload;
 
+import io.verdict.protocol.message.TraceMessage.TraceEvent;
 import io.verdict.testkit.history.ClockMapping;
 import io.verdict.testkit.history.FileHistory;
 import io.verdict.testkit.workload.ControlMessage.ClockReading;
+import io.verdict.testkit.workload.ControlMessage.Counts;
 import io.verdict.testkit.workload.ControlMessage.Done;
 import io.verdict.testkit.workload.ControlMessage.Finish;
 import io.verdict.testkit.workload.ControlMessage.Finished;
+import io.verdict.testkit.workload.ControlMessage.GetCounts;
 import io.verdict.testkit.workload.ControlMessage.Hello;
 import io.verdict.testkit.workload.ControlMessage.ReadClock;
 import io.verdict.testkit.workload.ControlMessage.Start;
@@ -20,12 +23,16 @@ import java.util.Map;
 /** The leader's view of one load process. */
 final class ProcessLink implements Closeable {
   /** What a process returns at the end of a run. */
-  record Results(List<FileHistory.Stream> streams, Map<String, Long> reasonCounts) {}
+  record Results(
+      List<FileHistory.Stream> streams,
+      Map<String, Long> reasonCounts,
+      List<TraceEvent> traceEvents) {}
 
   final Hello hello;
 
   private final ControlChannel channel;
   private final ClockSynchronizer clock = new ClockSynchronizer();
+  private final List<TraceEvent> traceEvents = new ArrayList<>();
 
   ProcessLink(ControlChannel channel, Hello hello) {
     this.channel = channel;
@@ -51,6 +58,12 @@ final class ProcessLink implements Closeable {
     return this;
   }
 
+  Counts readCounts() throws IOException {
+    Counts counts = sendRequest(new GetCounts(), Counts.class);
+    traceEvents.addAll(counts.traceEvents());
+    return counts;
+  }
+
   Done startLoad(long originNanos) throws IOException {
     return sendRequest(new Start(clock.toRemoteNanos(originNanos)), Done.class);
   }
@@ -64,7 +77,8 @@ final class ProcessLink implements Closeable {
       channel.receiveFile(directory.resolve(fileName), size.byteCount());
       streams.add(new FileHistory.Stream(fileName, size.eventCount(), mapping));
     }
-    return new Results(streams, finished.reasonCounts());
+    return new Results(
+        streams, finished.reasonCounts(), TraceCollector.convertTimes(traceEvents, mapping));
   }
 
   @Override

@@ -1,13 +1,17 @@
 package io.verdict.testkit.workload;
 
 import io.verdict.client.ClusterStatus;
+import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import io.verdict.protocol.net.Address;
 import io.verdict.testkit.workload.Workload.Topic;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -54,6 +58,21 @@ final class VerdictClusterAdmin implements ClusterAdmin {
   public Map<Long, Long> readCpuNanos() {
     return readNodeStatuses().stream()
         .collect(Collectors.toMap(NodeStatus::incarnationId, NodeStatus::cpuNanos));
+  }
+
+  @Override
+  public Set<Address> getTracedAddresses() {
+    Set<Address> addresses = new HashSet<>();
+    status.brokers().forEach(broker -> addresses.add(broker.address()));
+    status.controllers().forEach(controller -> addresses.add(controller.address()));
+    return addresses;
+  }
+
+  @Override
+  public List<Integer> getGroupIds(Topic topic) {
+    return admin.describeTopic(topic.name()).partitions().stream()
+        .map(TopicDescription.Partition::groupId)
+        .toList();
   }
 
   /** Leaves out a node that is down or slow; its next CPU reading covers the gap. */

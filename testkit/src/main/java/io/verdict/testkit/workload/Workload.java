@@ -2,6 +2,7 @@ package io.verdict.testkit.workload;
 
 import com.google.common.hash.Hashing;
 import io.verdict.protocol.PropertiesFile;
+import io.verdict.protocol.trace.Tracer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
  * @param entries the text that it was parsed from, for other processes
  * @param duration the measured time, which follows the warm-up
  * @param faults the scheduled faults, by name
+ * @param timelinePeriod one of this many transactions is traced; 0 means none
  */
 public record Workload(
     Map<String, String> entries,
@@ -31,7 +33,8 @@ public record Workload(
     Producers producers,
     Checkouts checkouts,
     Consumers consumers,
-    Map<String, FaultSpec> faults) {
+    Map<String, FaultSpec> faults,
+    int timelinePeriod) {
 
   /** Starts the keys that configure every client, such as its credentials. */
   public static final String CLIENT_PROPERTY_PREFIX = "client.property.";
@@ -40,6 +43,8 @@ public record Workload(
   public static final String TOPIC_NAME_PREFIX = "bench-";
 
   private static final int MAX_EXTENDS_DEPTH = 16;
+  private static final double ASSUMED_UNLIMITED_RATE = 50_000;
+  private static final double MAX_SAMPLES_PER_SECOND = 300;
 
   /** What each checkout writes to one topic. */
   public record Topic(
@@ -145,13 +150,15 @@ public record Workload(
     double timeScale = settings.takeNumber("time.scale", 1, 100);
     require(timeScale >= 0.01, "time.scale is below 0.01");
     long durationSeconds = takeSeconds(settings, "duration", "30s", 1).toSeconds();
+    Duration duration = Duration.ofSeconds((long) Math.ceil(durationSeconds * timeScale));
+    RateSchedule rate = settings.takeValue("rate", "1000", RateSchedule::parse);
     Workload workload =
         new Workload(
             Collections.unmodifiableMap(new TreeMap<>(entries)),
             settings.takeInt("seed", 1, 0, Integer.MAX_VALUE),
-            settings.takeValue("rate", "1000", RateSchedule::parse),
+            rate,
             takeSeconds(settings, "warmup", "0s", 0),
-            Duration.ofSeconds((long) Math.ceil(durationSeconds * timeScale)),
+            duration,
             settings.takeValue("topics", "", Workload::parseTopicNames).stream()
                 .map(name -> takeTopic(settings, name))
                 .toList(),
@@ -160,7 +167,8 @@ public record Workload(
             takeProducers(settings),
             takeCheckouts(settings),
             takeConsumers(settings),
-            takeFaults(settings, timeScale));
+            takeFaults(settings, timeScale),
+            takeTimelinePeriod(settings, rate, duration));
     settings.rejectUnknownKeys();
     workload.checkCombinations();
     return workload;
@@ -284,6 +292,16 @@ public record Workload(
       }
     }
     return faults;
+  }
+
+  private static int takeTimelinePeriod(Settings settings, RateSchedule rate, Duration duration) {
+    int sampleCount = settings.takeInt("timeline.samples", 10_000, 0, 1_000_000);
+    double checkoutRate = rate.isUnlimited() ? ASSUMED_UNLIMITED_RATE : rate.getPeakRate();
+    double sampleRate =
+        Math.min(MAX_SAMPLES_PER_SECOND, (double) sampleCount / duration.toSeconds());
+    return sampleCount == 0
+        ? 0
+        : (int) Math.max(Tracer.MIN_SAMPLING_PERIOD, checkoutRate / sampleRate);
   }
 
   private static Consumers takeConsumers(Settings settings) {
