@@ -107,7 +107,7 @@ final class FaultCommand {
       FaultSpec spec = FaultSpec.parse(String.join(" ", words));
       if (spec.needsWorkload()) {
         throw new IllegalArgumentException(
-            "at, every and rolling-restart are available only in a workload");
+            "at, every, external and rolling-restart are available only in a workload");
       }
       Random random = new Random();
       try (FaultClient faults = new FaultClient(client.readProperties())) {

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,7 @@ public final class Benchmark {
       processes.prepareProcesses(workload, runId, consumers);
 
       processes.sendToAll(link -> link.sampleClock(IDLE_CLOCK_SAMPLES));
-      long originNanos = System.nanoTime() + START_DELAY.toNanos();
+      long originNanos = System.nanoTime() + getStartDelay().toNanos();
       processes.sendToAll(link -> link.startLoad(originNanos));
       var monitor = new LoadMonitor(workload, processes, cluster, progressHandler, originNanos);
       followLoad(monitor, faultRunner == null ? faults : faultRunner, originNanos);
@@ -125,6 +126,13 @@ public final class Benchmark {
         faultRunner.close();
       }
     }
+  }
+
+  private Duration getStartDelay() {
+    Instant startTime = workload.startTime();
+    Duration delay = startTime == null ? START_DELAY : Duration.between(Instant.now(), startTime);
+    Workload.require(!delay.isNegative(), "start.time passed before the clients were open");
+    return delay;
   }
 
   private TraceCollector openTraceCollector(ClusterAdmin cluster) {

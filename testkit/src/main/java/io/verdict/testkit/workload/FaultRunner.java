@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -139,6 +140,18 @@ final class FaultRunner implements FaultSchedule, AutoCloseable {
           injection.startNanos(),
           injection.getEndNanos(),
           bystanders.selectAvoidingProducers(injection));
+    }
+    if (action instanceof FaultSpec.ExternalAction) {
+      List<Integer> nodeIds = injection.spec().drawNodeIds(client, Set.of(), injection.random());
+      nodeIds.forEach(
+          nodeId ->
+              outages.addPossibleOutage(nodeId, injection.startNanos(), injection.getEndNanos()));
+      return new FaultOccurrence(
+          name,
+          "External fault on nodes " + nodeIds,
+          injection.startNanos(),
+          injection.getEndNanos(),
+          bystanders.selectAvoidingNodes(Set.copyOf(nodeIds)));
     }
     Map<Integer, Fault> faults =
         injection

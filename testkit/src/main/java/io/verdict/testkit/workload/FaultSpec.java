@@ -62,6 +62,9 @@ public record FaultSpec(
   record LinkAction(@Nullable FaultTarget peers, Function<List<Integer>, Fault> factory)
       implements Action {}
 
+  /** Injects nothing: another tool impairs the targets, and the run only accounts for that. */
+  record ExternalAction() implements Action {}
+
   /** Stops the targets in turn, each {@code interval} after the previous one serves again. */
   record RollingRestart(Duration interval) implements Action {}
 
@@ -148,11 +151,18 @@ public record FaultSpec(
   public boolean needsWorkload() {
     return !start.isZero()
         || !period.isZero()
-        || actions.stream().anyMatch(RollingRestart.class::isInstance);
+        || actions.stream()
+            .anyMatch(
+                action -> action instanceof RollingRestart || action instanceof ExternalAction);
   }
 
   public Action drawAction(Random random) {
     return actions.get(random.nextInt(actions.size()));
+  }
+
+  List<Integer> drawNodeIds(FaultClient client, Set<Integer> downNodeIds, Random random)
+      throws IOException {
+    return targets.get(random.nextInt(targets.size())).resolveNodeIds(client, downNodeIds, random);
   }
 
   /** Draws the nodes of one occurrence, none of them in {@code downNodeIds}, and their faults. */
@@ -162,8 +172,7 @@ public record FaultSpec(
     if (!action.needsTarget()) {
       throw new IllegalArgumentException("Producer faults are available only in a workload");
     }
-    List<Integer> nodeIds =
-        targets.get(random.nextInt(targets.size())).resolveNodeIds(client, downNodeIds, random);
+    List<Integer> nodeIds = drawNodeIds(client, downNodeIds, random);
     Function<Random, Fault> factory;
     if (action instanceof LinkAction link) {
       List<Integer> peerIds =
@@ -214,6 +223,7 @@ public record FaultSpec(
                   options.takeDuration("run", "").toMillis(),
                   options.takeDuration("period", "").toMillis()));
       case "read-stall" -> createAction(new Fault.ReadStall());
+      case "external" -> new ExternalAction();
       case "stop" -> createAction(new Fault.Stop());
       case "rolling-restart" -> new RollingRestart(options.takeDuration("interval", "3s"));
       case "load-delay" ->

@@ -6,17 +6,20 @@ import io.verdict.protocol.trace.Tracer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated workload file. docs/benchmarking.md describes its keys.
  *
  * @param entries the text that it was parsed from, for other processes
+ * @param startTime when the warm-up starts on the leader's wall clock, or null for at once
  * @param duration the measured time, which follows the warm-up
  * @param faults the scheduled faults, by name
  * @param timelinePeriod one of this many transactions is traced; 0 means none
@@ -25,6 +28,7 @@ public record Workload(
     Map<String, String> entries,
     int seed,
     RateSchedule rate,
+    @Nullable Instant startTime,
     Duration warmup,
     Duration duration,
     List<Topic> topics,
@@ -152,11 +156,15 @@ public record Workload(
     long durationSeconds = takeSeconds(settings, "duration", "30s", 1).toSeconds();
     Duration duration = Duration.ofSeconds((long) Math.ceil(durationSeconds * timeScale));
     RateSchedule rate = settings.takeValue("rate", "1000", RateSchedule::parse);
+    long startSeconds =
+        settings.takeValue(
+            "start.time", "0", text -> Integer.toUnsignedLong(Integer.parseUnsignedInt(text)));
     Workload workload =
         new Workload(
             Collections.unmodifiableMap(new TreeMap<>(entries)),
             settings.takeInt("seed", 1, 0, Integer.MAX_VALUE),
             rate,
+            startSeconds == 0 ? null : Instant.ofEpochSecond(startSeconds),
             takeSeconds(settings, "warmup", "0s", 0),
             duration,
             settings.takeValue("topics", "", Workload::parseTopicNames).stream()
