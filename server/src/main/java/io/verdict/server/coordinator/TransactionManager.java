@@ -4,9 +4,11 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
+import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -359,6 +361,7 @@ final class TransactionManager {
     TransactionId id = request.id();
     String key = request.idempotencyKey();
     AbortReason abortReason = request.abortReason();
+    Tracer.recordStage(Stage.KEY_CHECKED, id);
     if (log.hasUncommittedEpochChange(id.producerId())) {
       log.runAfterCommit(() -> prepareDecision(pending));
     } else if (state.getOpenEpoch(id.producerId(), id.epoch()) == null) {
@@ -402,6 +405,7 @@ final class TransactionManager {
 
   private void completeDecision(PendingDecision pending, Decision decision) {
     TransactionId id = pending.request.id();
+    Tracer.recordStage(Stage.DECIDED, id);
     pendingDecisions.remove(id);
     if (pending.request.commit()) {
       commitQueue.onCommitDecided();

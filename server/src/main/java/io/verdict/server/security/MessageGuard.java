@@ -59,6 +59,7 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.message.NodeMessage.RecoveryReport;
+import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.message.TunnelMessage.CloseTunnel;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.protocol.message.TunnelMessage.TunnelData;
@@ -188,6 +189,10 @@ public final class MessageGuard {
         RecoverGroups.class,
         (principal, recover) -> authorizeOnCluster(principal, ALTER),
         (recover, error) -> new RecoveryReport(recover.requestId(), error, List.of()));
+    addRule(
+        TraceMessage.TakeTrace.class,
+        (principal, take) -> authorizeOnCluster(principal, ALTER),
+        (take, error) -> new TraceMessage.Trace(error, 0, List.of()));
     addRule(
         ListOpenTransactions.class,
         (principal, list) -> authorizeOnCluster(principal, DESCRIBE),

@@ -41,6 +41,7 @@ class MessageGuardTest {
             "ProtocolError",
             "RecoveryReport",
             "RelayAdvice",
+            "Trace",
             "TransactionOwner",
             "TransactionStatus",
             "WriteOffsetsResponse",
