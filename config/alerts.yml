@@ -61,6 +61,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A broker keeps refusing writes.
+      - alert: VerdictKeyStoreFilling
+        expr: verdict_key_store_days_left < 14
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Idempotency keys will fill the controller's disk within 14 days.
       - alert: VerdictDiskFull
         expr: verdict_disk_full == 1
         labels: {severity: critical}

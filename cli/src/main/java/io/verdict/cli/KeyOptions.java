@@ -2,6 +2,9 @@ package io.verdict.cli;
 
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.PastedText;
+import io.verdict.protocol.transaction.KeyAge;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Refuses a {@code --key} that is probably not the key that its user means. */
@@ -12,6 +15,21 @@ final class KeyOptions {
           "Accept a key that starts or ends with whitespace, quotes or punctuation, has invisible"
               + " characters, or resembles a handle.")
   boolean exact;
+
+  @Option(
+      names = "--key-created-at",
+      paramLabel = "TIME",
+      description =
+          "When the key was created, such as 2027-01-31T09:30:00Z. A negative answer is then"
+              + " withheld if a commit since that time may have expired or been lost.")
+  @Nullable String creationTime;
+
+  @Nullable Instant parseCreationTime(@Nullable String key) {
+    if (creationTime != null && key == null) {
+      throw new IllegalArgumentException("--key-created-at needs --key");
+    }
+    return creationTime == null ? null : KeyAge.parseCreationTime("--key-created-at", creationTime);
+  }
 
   void checkDelimiters(String key) {
     String strippedKey = PastedText.stripDelimiters(key);

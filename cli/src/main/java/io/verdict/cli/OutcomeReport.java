@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import io.verdict.client.KeyCoverage;
 import io.verdict.client.KeyStatus;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
@@ -52,7 +53,8 @@ final class OutcomeReport {
                 .addField("handle", aborted.handle())
                 .addField("reason", aborted.reason())
                 .addField("key_winner", aborted.keyWinner())
-                .addField("detail", aborted.detail()),
+                .addField("detail", aborted.detail())
+                .addCoverage(aborted.keyCoverage()),
         unknown ->
             new OutcomeReport(Answer.UNKNOWN)
                 .addField("handle", unknown.handle())
@@ -75,7 +77,18 @@ final class OutcomeReport {
         .addField("handle", status.winner())
         .addField("shard", status.shard())
         .addField("log_index", status.logIndex() > 0 ? status.logIndex() : null)
-        .addField("retention_ms", status.winner() == null ? status.retention().toMillis() : null);
+        .addField(
+            "retention_ms", status.coverage().isComplete() ? null : status.retention().toMillis())
+        .addCoverage(status.coverage());
+  }
+
+  private OutcomeReport addCoverage(KeyCoverage coverage) {
+    addField("horizon", coverage.horizon());
+    if (!coverage.lostIntervals().isEmpty()) {
+      fields.put(
+          "lost_intervals", coverage.lostIntervals().stream().map(Object::toString).toList());
+    }
+    return this;
   }
 
   /** Adds a field, unless {@code value} is null. */

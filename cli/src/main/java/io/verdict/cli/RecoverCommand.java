@@ -111,8 +111,8 @@ final class RecoverCommand implements Callable<Integer> {
     return GroupIds.isPartition(groupId)
         ? "Partitions: the latest records may be lost and their offsets reused, so a committed"
             + " transaction may be incomplete."
-        : "State log: the latest decisions, keys and epochs may be lost, so a committed transaction"
-            + " may resolve as ABORTED and its key may commit again. Restart every producer, and"
+        : "State log: the latest decisions, keys and epochs may be lost, so a handle may"
+            + " get the error OUTCOME_LOST and a key may commit again. Restart every producer, and"
             + " reconcile the last checkouts before the failure.";
   }
 

@@ -17,6 +17,7 @@ import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -79,6 +80,7 @@ final class TransactionCommand {
       checkKey("--key", key);
       keyOptions.checkDelimiters(key);
     }
+    Instant keyCreationTime = keyOptions.parseCreationTime(key);
     Map<String, String> properties = client.readProperties();
     properties.putIfAbsent("quorum.timeout.ms", QUORUM_TIMEOUT_MILLIS);
     if (transactionalId != null) {
@@ -101,7 +103,7 @@ final class TransactionCommand {
       if (key == null) {
         return commitWithoutKey(producer, records).printReport(output);
       }
-      Outcome outcome = producer.commitRecords(key, records);
+      Outcome outcome = producer.commitRecords(key, keyCreationTime, records);
       return OutcomeReport.describeOutcome(outcome)
           .addField("key", key)
           .addField(
@@ -123,6 +125,7 @@ final class TransactionCommand {
       @Mixin ClientOptions client,
       @Mixin OutputOptions output)
       throws IOException {
+    Instant keyCreationTime = keyOptions.parseCreationTime(key);
     if (handleText != null && key == null) {
       Handle handle = Handle.parse(PastedText.stripDelimiters(handleText));
       try (VerdictAdmin admin = client.openAdmin()) {
@@ -135,7 +138,8 @@ final class TransactionCommand {
       checkKey("--key", key);
       try (VerdictAdmin admin = client.openAdmin()) {
         keyOptions.checkUnambiguous(key, admin);
-        return OutcomeReport.describeKey(admin.resolveKey(key)).printReport(output);
+        return OutcomeReport.describeKey(admin.resolveKey(key, keyCreationTime))
+            .printReport(output);
       }
     }
     throw new IllegalArgumentException("Give either HANDLE or --key");
@@ -171,7 +175,8 @@ final class TransactionCommand {
     checkKey("--key", key);
     try (VerdictAdmin admin = client.openAdmin()) {
       keyOptions.checkUnambiguous(key, admin);
-      return OutcomeReport.describeKey(admin.lookupKey(key)).printReport(output);
+      return OutcomeReport.describeKey(admin.lookupKey(key, keyOptions.parseCreationTime(key)))
+          .printReport(output);
     }
   }
 

@@ -114,7 +114,7 @@ class HttpSecurityIT {
     assertThat(other.getStatus(handle).statusCode()).isEqualTo(403);
     TransactionHandle unissued =
         new TransactionHandle(handle.clusterId(), new TransactionId(1L << 40, 0, 0, 0));
-    assertThat(reader.getStatus(unissued).getField("error")).isEqualTo("UNKNOWN_PRODUCER");
+    assertThat(reader.getStatus(unissued).getField("error")).isEqualTo("OUTCOME_LOST");
   }
 
   private static HttpProbe createUser(String name, String... aclOptions) throws IOException {

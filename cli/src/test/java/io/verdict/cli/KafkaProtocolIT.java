@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.verdict.client.VerdictAdmin;
-import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.kafka.KafkaProducerId;
+import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,7 +57,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -218,15 +222,23 @@ class KafkaProtocolIT {
 
   @Test
   void reopensAnEpochThatWasClosedButNotReplaced() throws IOException {
-    Map<String, Object> properties = cluster.createClientProperties();
-    properties.put("transactional.id", "closed");
-    TransactionId id;
-    // Closing a native producer closes its epoch, as the idle timeout would.
-    try (VerdictProducer<String, String> producer =
-        VerdictProducer.open(properties, new StringSerializer(), new StringSerializer())) {
-      id = producer.beginTransaction().getHandle().transactionId();
+    long producerId = initProducer("closed");
+    TransactionId id = KafkaProducerId.decodeId(producerId).toTransactionId((short) 0, 5);
+    // This closes the epoch, as the idle timeout would. Only the shard's leader acts on it.
+    for (LocalNode node : cluster.processes().nodes()) {
+      if (node.config().roles().contains(NodeConfig.Role.CONTROLLER)) {
+        try (RawNativeClient shard =
+            new RawNativeClient(
+                node.config().listener(),
+                GroupIds.getShardGroupId(id.shard()),
+                cluster.createClientProperties(),
+                null)) {
+          shard.sendMessage(new CloseProducer(id.producerId(), id.epoch()));
+          shard.exchangeRequest(
+              new GetTransactionStatus(id), CoordinatorMessage.TransactionStatus.class);
+        }
+      }
     }
-    long producerId = (id.producerId() << 21 | id.epoch()) << 10 | 60;
     TransactionHandle laterHandle =
         new TransactionHandle(
             admin.describeCluster().clusterId(),

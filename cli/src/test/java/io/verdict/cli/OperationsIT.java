@@ -106,13 +106,15 @@ class OperationsIT {
                       .output()
                       .contains("Group 0 lost nodes [1, 2]"));
       assertThat(cluster.runClientCommand("recover").output())
-          .contains("may resolve as ABORTED", "Nothing changed");
+          .contains("OUTCOME_LOST", "Nothing changed");
       assertThat(cluster.runClientCommand("health").exitCode()).isEqualTo(ExitCode.ERROR);
 
       CommandResult recovery = cluster.runClientCommand("recover", "--accept-data-loss");
       assertThat(recovery.output()).as(recovery.error()).contains("Recovered.");
       waitUntilHealthy(cluster);
       assertThat(commitKey(cluster, "before").output()).contains("duplicate: true");
+      assertThat(cluster.runClientCommand("txn", "lookup", "--key", "after").output())
+          .contains("NOT_FOUND", "lost_intervals: [20");
       assertThat(commitKey(cluster, "after").output()).contains("duplicate: false");
       assertThat(
               cluster

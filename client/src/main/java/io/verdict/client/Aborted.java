@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param reason the cause as this caller saw it. When causes race, another caller may see another
  * @param keyWinner for {@link AbortReason#DUPLICATE_KEY}, the transaction that committed the key
  * @param detail the cause in words, for logs
+ * @param keyCoverage for a closed key, the times at which a commit of it cannot be ruled out
  */
 public record Aborted(
-    Handle handle, AbortReason reason, @Nullable TransactionHandle keyWinner, String detail)
-    implements FinalOutcome {}
+    Handle handle,
+    AbortReason reason,
+    @Nullable TransactionHandle keyWinner,
+    String detail,
+    KeyCoverage keyCoverage)
+    implements FinalOutcome {
+  /** Creates an outcome that holds without a limit. */
+  public Aborted(
+      Handle handle, AbortReason reason, @Nullable TransactionHandle keyWinner, String detail) {
+    this(handle, reason, keyWinner, detail, KeyCoverage.COMPLETE);
+  }
+}

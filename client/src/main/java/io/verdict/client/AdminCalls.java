@@ -20,11 +20,9 @@ import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyHandle;
-import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +42,7 @@ final class AdminCalls {
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final AdminSession session;
+  final KeyCalls keys;
   private final EventLoop loop;
   private final ClusterView view;
   private final long timeoutNanos;
@@ -51,6 +50,7 @@ final class AdminCalls {
   AdminCalls(EventLoop loop, ClientConfig config) {
     this.loop = loop;
     session = new AdminSession(loop, config);
+    keys = new KeyCalls(session, loop);
     view = session.cluster;
     timeoutNanos = config.getNanos("default.api.timeout.ms");
   }
@@ -65,11 +65,7 @@ final class AdminCalls {
           decision ->
               call.complete(Decisions.toOutcome(transaction, Objects.requireNonNull(decision))));
     } else if (handle instanceof KeyHandle key) {
-      requestKey(
-          call,
-          key.key(),
-          requestId -> new CoordinatorMessage.ResolveKey(requestId, key.key(), key.logTimeMillis()),
-          status -> call.complete(toOutcome(key, status)));
+      keys.resolveHandle(call, key);
     }
   }
 
@@ -89,21 +85,6 @@ final class AdminCalls {
         response -> call.complete(((CoordinatorMessage.TransactionOwner) response).principal()));
   }
 
-  void lookupKey(Call<KeyStatus> call, String key) {
-    requestKey(
-        call, key, requestId -> new CoordinatorMessage.LookupKey(requestId, key), call::complete);
-  }
-
-  void resolveKey(Call<KeyStatus> call, String key) {
-    requestKey(
-        call,
-        key,
-        requestId ->
-            new CoordinatorMessage.ResolveKey(
-                requestId, key, CoordinatorMessage.ResolveKey.NO_HANDLE),
-        call::complete);
-  }
-
   void performOperation(Call<Void> call, AdminOperation operation) {
     view.sendAdminRequest(
         operation,
@@ -119,8 +100,7 @@ final class AdminCalls {
   }
 
   void listTopics(Call<List<String>> call) {
-    runWithMetadata(
-        call,
+    call.runWithMetadata(
         () ->
             call.complete(
                 view.getMetadata().getTopics().stream()
@@ -130,8 +110,7 @@ final class AdminCalls {
   }
 
   void describeTopic(Call<TopicDescription> call, String name) {
-    runWithMetadata(
-        call,
+    call.runWithMetadata(
         () -> {
           TopicMetadata topic = view.getMetadata().getTopic(name);
           if (topic == null) {
@@ -208,8 +187,7 @@ final class AdminCalls {
   }
 
   void describeAccess(Call<AccessDescription> call) {
-    runWithMetadata(
-        call,
+    call.runWithMetadata(
         () -> {
           long requestId = session.createRequestId();
           call.sendRequest(
@@ -222,7 +200,7 @@ final class AdminCalls {
   }
 
   void listOpenTransactions(Call<List<OpenTransaction>> call) {
-    runWithMetadata(call, () -> requestOpenTransactions(call, call::complete));
+    call.runWithMetadata(() -> requestOpenTransactions(call, call::complete));
   }
 
   /**
@@ -230,8 +208,7 @@ final class AdminCalls {
    * them. The shard alone may not have heard of an open transaction since its last election.
    */
   void findLatestTransaction(Call<Optional<TransactionHandle>> call, String transactionalId) {
-    runWithMetadata(
-        call,
+    call.runWithMetadata(
         () ->
             requestOpenTransactions(
                 call, open -> requestLatestTransaction(call, transactionalId, open)));
@@ -261,7 +238,7 @@ final class AdminCalls {
                         .findFirst()
                         .map(producer -> selectLatest(producer.latestTransaction(), open))
                         .filter(id -> id.sequence() >= 0)
-                        .map(this::toHandle)));
+                        .map(session::toHandle)));
   }
 
   private static TransactionId selectLatest(TransactionId known, List<OpenTransaction> open) {
@@ -318,10 +295,6 @@ final class AdminCalls {
     return ClusterStatus.describeCluster(session.getDescription(), view);
   }
 
-  private void runWithMetadata(Call<?> call, Runnable action) {
-    call.runWhen("the controllers", () -> view.getMetadata().getVersion() > 0, action);
-  }
-
   private void requestDecision(
       Call<?> call,
       TransactionHandle handle,
@@ -349,36 +322,6 @@ final class AdminCalls {
     return GroupIds.getShardGroupId(id.shard());
   }
 
-  private void requestKey(
-      Call<?> call, String key, LongFunction<Message> createRequest, Consumer<KeyStatus> onStatus) {
-    int shard = Shards.getKeyShard(key, session.getDescription().shardCount());
-    long requestId = session.createRequestId();
-    call.sendRequest(
-        requestId,
-        GroupIds.getShardGroupId(shard),
-        NodeIdentity.NO_NODE,
-        createRequest.apply(requestId),
-        response -> {
-          CoordinatorMessage.KeyStatus status = (CoordinatorMessage.KeyStatus) response;
-          onStatus.accept(
-              new KeyStatus(
-                  key,
-                  status.state(),
-                  toHandle(status.winner()),
-                  shard,
-                  status.logIndex(),
-                  Duration.ofMillis(status.retentionMillis())));
-        });
-  }
-
-  private static FinalOutcome toOutcome(KeyHandle handle, KeyStatus status) {
-    if (status.state() == KeyState.CLOSED) {
-      return new Aborted(
-          handle, AbortReason.KEY_CLOSED, null, Decisions.describeReason(AbortReason.KEY_CLOSED));
-    }
-    return new Committed(Objects.requireNonNull(status.winner()), false, 0, List.of());
-  }
-
   private TransactionStatus toStatus(TransactionHandle handle, @Nullable Decision decision) {
     int shard = handle.transactionId().shard();
     if (decision == null) {
@@ -392,10 +335,6 @@ final class AdminCalls {
         shard,
         decision.logIndex(),
         decision.abortReason(),
-        toHandle(decision.keyWinner()));
-  }
-
-  private @Nullable TransactionHandle toHandle(@Nullable TransactionId id) {
-    return id == null ? null : new TransactionHandle(session.getDescription().clusterId(), id);
+        session.toHandle(decision.keyWinner()));
   }
 }

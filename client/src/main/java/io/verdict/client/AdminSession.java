@@ -14,6 +14,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -71,6 +72,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
         pendingStep = step;
         conditions.add(new Condition(this, isMet, action));
       }
+    }
+
+    void runWithMetadata(Runnable action) {
+      runWhen("the controllers", () -> cluster.getMetadata().getVersion() > 0, action);
     }
 
     /** Resends {@code message} until a response without a retriable error arrives. */
@@ -154,6 +159,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     return Objects.requireNonNull(cluster.getDescription());
   }
 
+  @Nullable TransactionHandle toHandle(@Nullable TransactionId id) {
+    return id == null ? null : new TransactionHandle(getDescription().clusterId(), id);
+  }
+
   long createRequestId() {
     return nextRequestId++;
   }
@@ -178,6 +187,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(owner.requestId(), owner.error(), message);
     } else if (message instanceof CoordinatorMessage.KeyStatus status) {
       deliverResponse(status.requestId(), status.error(), message);
+    } else if (message instanceof CoordinatorMessage.KeyCoverageReport report) {
+      deliverResponse(report.requestId(), report.error(), message);
     } else if (message instanceof BrokerMessage.OpenTransactionList list) {
       deliverResponse(list.requestId(), list.error(), message);
       checkConditions();
@@ -223,19 +234,22 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       if (error == ErrorCode.NONE) {
         waiter.call().runAction(() -> waiter.onResponse().accept(response));
       } else {
-        waiter.call().fail(new VerdictException(error, describeError(error, request)));
+        waiter.call().fail(createFailure(error, request));
       }
     }
   }
 
+  private static VerdictException createFailure(ErrorCode error, RequestTable.Request<?> request) {
+    // A handle has a checksum and the cluster id, so only a rollback makes its producer unknown.
+    ErrorCode cause = error == ErrorCode.UNKNOWN_PRODUCER ? ErrorCode.OUTCOME_LOST : error;
+    return new VerdictException(cause, describeError(cause, request));
+  }
+
   private static String describeError(ErrorCode error, RequestTable.Request<?> request) {
     return switch (error) {
-      case EXPIRED ->
-          "The key handle was first resolved after its resolve window, and its key is no longer"
-              + " stored; it may have been committed (EXPIRED)";
+      case EXPIRED -> Decisions.EXPIRED_DETAIL;
       case NOT_AUTHORIZED -> "No ACL allows this principal to make the request (NOT_AUTHORIZED)";
-      case UNKNOWN_PRODUCER ->
-          "This cluster never issued the handle's producer id and epoch (UNKNOWN_PRODUCER)";
+      case OUTCOME_LOST -> Decisions.LOST_DETAIL;
       default -> "The request was rejected by " + request.describeTarget() + ": " + error;
     };
   }

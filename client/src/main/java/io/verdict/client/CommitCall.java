@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -53,6 +54,17 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
     return earlier != null ? earlier : completeCall(giveUp(reason, detail));
   }
 
+  /** Ends the call because its shard answered with an error that is not retriable. */
+  final void expireWithError(ErrorCode error) {
+    switch (error) {
+      case EXPIRED -> expireCall(Unknown.Reason.EXPIRED, Decisions.EXPIRED_DETAIL);
+      case OUTCOME_LOST, UNKNOWN_PRODUCER ->
+          expireCall(Unknown.Reason.OUTCOME_LOST, Decisions.LOST_DETAIL);
+      default ->
+          expireCall(Unknown.Reason.REJECTED, "The state log rejected the request: " + error);
+    }
+  }
+
   final Outcome expireAtDeadline() {
     return expireCall(
         Unknown.Reason.TIMED_OUT, "commit.timeout.ms elapsed while waiting for " + describeWait());
@@ -86,7 +98,8 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
       case TIMED_OUT -> AbortReason.TIMED_OUT;
       case FENCED -> AbortReason.FENCED;
       case CLOSED, INTERRUPTED -> AbortReason.CLIENT_CLOSED;
-      case NO_QUORUM, DISK_FULL, OVERLOADED, REJECTED -> AbortReason.WRITE_FAILED;
+      case NO_QUORUM, DISK_FULL, OVERLOADED, REJECTED, EXPIRED, OUTCOME_LOST ->
+          AbortReason.WRITE_FAILED;
     };
   }
 }

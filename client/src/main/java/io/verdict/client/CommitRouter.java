@@ -37,10 +37,12 @@ final class CommitRouter {
 
   void sendCommit(Transaction transaction) {
     int[] participants = transaction.progress.getParticipantGroupIds();
-    var commit = new CommitTransaction(transaction.id, participants, transaction.idempotencyKey);
+    var message = transaction.registry.createCommitRequest(transaction, participants);
     int shard = transaction.id.shard();
-    var request = new RequestTable.Request<>(GroupIds.getShardGroupId(shard), commit, transaction);
-    if (participants.length > 0 && loop.getMonotonicNanos() < adviceDeadlinesByShard.get(shard)) {
+    var request = new RequestTable.Request<>(GroupIds.getShardGroupId(shard), message, transaction);
+    if (message instanceof CommitTransaction commit
+        && participants.length > 0
+        && loop.getMonotonicNanos() < adviceDeadlinesByShard.get(shard)) {
       int groupId = participants[loop.getRandom().nextInt(participants.length)];
       Connection relay = view.getConnection(view.getLeaderId(groupId), groupId);
       if (relay != null && relay.isWritable()) {

@@ -8,6 +8,11 @@ import java.util.List;
 
 /** Converts the state log's decisions to outcomes. */
 final class Decisions {
+  static final String EXPIRED_DETAIL =
+      "The key is older than the retention horizon, or its handle is older than the resolve window, and no commit of it is stored; it may have been committed (EXPIRED)";
+  static final String LOST_DETAIL =
+      "A restore or a recovery of the cluster may have lost this outcome; it may have been committed (OUTCOME_LOST)";
+
   private Decisions() {}
 
   static FinalOutcome toOutcome(TransactionHandle handle, Decision decision) {

@@ -87,7 +87,7 @@ final class EpochKeeper {
     openRequests.clearRequests();
     if (response.error() == ErrorCode.NONE) {
       for (int shard = 0; shard < shardCount; shard++) {
-        registry.advanceLogTime(shard, response.logTimesMillis()[shard]);
+        registry.resetLogTime(shard, response.logTimesMillis()[shard]);
       }
       producerId = response.producerId();
       epoch = response.epoch();

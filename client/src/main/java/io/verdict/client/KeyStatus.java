@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param shard the state-log shard that holds the key
  * @param logIndex the index of the entry that committed or closed the key, or 0
  * @param retention a commit that is at most this old would have been found; an older one may have
- *     been forgotten
+ *     expired or been lost
+ * @param coverage the limits of a negative answer, as dates
  */
 public record KeyStatus(
     String key,
@@ -20,4 +21,5 @@ public record KeyStatus(
     @Nullable TransactionHandle winner,
     int shard,
     long logIndex,
-    Duration retention) {}
+    Duration retention,
+    KeyCoverage coverage) {}

@@ -1,7 +1,7 @@
 package io.verdict.client;
 
-import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyHandle;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyedCommitCall extends CommitCall {
   final KeyHandle handle;
 
+  private final @Nullable Instant keyCreationTime;
   private final long transactionTimeoutNanos;
 
   // Written by the caller before the first hand-off, and then by the event loop only.
@@ -26,11 +27,13 @@ final class KeyedCommitCall extends CommitCall {
   KeyedCommitCall(
       TransactionRegistry registry,
       KeyHandle handle,
+      @Nullable Instant keyCreationTime,
       long startNanos,
       long commitTimeoutNanos,
       long transactionTimeoutNanos) {
     super(registry, startNanos, commitTimeoutNanos);
     this.handle = handle;
+    this.keyCreationTime = keyCreationTime;
     this.transactionTimeoutNanos = transactionTimeoutNanos;
   }
 
@@ -55,6 +58,7 @@ final class KeyedCommitCall extends CommitCall {
     attemptStartNanos = nowNanos;
     Transaction next =
         attemptCount == 0 ? registry.beginFirstAttempt(this) : registry.beginNextAttempt(this);
+    next.keyCreationTime = keyCreationTime;
     next.setCommitCall(this);
     attempt = next;
     attemptCount++;
@@ -93,8 +97,7 @@ final class KeyedCommitCall extends CommitCall {
     Aborted aborted = (Aborted) decided;
     if (aborted.keyWinner() != null) {
       completeCall(new Committed(aborted.keyWinner(), true, attemptCount, List.of()));
-    } else if (aborted.reason() == AbortReason.KEY_CLOSED) {
-      completeCall(new Aborted(handle, AbortReason.KEY_CLOSED, null, aborted.detail()));
+
     } else if (failure != null) {
       completeCall(new Unknown(handle, failure, attemptCount, aborted.detail()));
     } else {

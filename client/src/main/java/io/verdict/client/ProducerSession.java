@@ -71,6 +71,8 @@ final class ProducerSession implements ClusterView.Listener {
       epochKeeper.receiveResponse(response);
     } else if (message instanceof CoordinatorMessage.RelayAdvice advice) {
       driver.commitRouter.receiveAdvice(advice);
+    } else if (message instanceof CoordinatorMessage.KeyCoverageReport report) {
+      driver.closedKeys.receiveReport(report);
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
       registry.advanceLogTime(logTime.shard(), logTime.logTimeMillis());
     }

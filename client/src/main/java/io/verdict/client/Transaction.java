@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,10 @@ public final class Transaction {
   final TransactionRegistry registry;
   final TransactionId id;
   final @Nullable String idempotencyKey;
+
+  /** Set before the first flush. */
+  volatile @Nullable Instant keyCreationTime;
+
   final long deadlineNanos;
 
   /** Confined to the event loop. */

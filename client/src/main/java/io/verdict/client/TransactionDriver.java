@@ -8,6 +8,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
@@ -45,6 +46,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   private final OffsetSender offsetSender;
   private final RequestTable<TransactionId, Transaction> decisionRequests;
   final CommitRouter commitRouter;
+  final ClosedKeyReporter closedKeys;
 
   /** Flushes in call order, behind one that waits for metadata. */
   private final ArrayDeque<Flush> waitingFlushes = new ArrayDeque<>();
@@ -84,6 +86,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     offsetSender = new OffsetSender(loop, view, this);
     decisionRequests = new RequestTable<>(loop, view, config, ResendTimer.PRODUCER_RESEND_RATE);
     commitRouter = new CommitRouter(loop, view, decisionRequests);
+    closedKeys = new ClosedKeyReporter(loop, view, config);
   }
 
   void addFlush(Flush flush) {
@@ -139,8 +142,10 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       }
       CommitCall call = transaction.getCommitCall();
       if (call != null) {
-        call.expireCall(
-            Unknown.Reason.REJECTED, "The state log rejected the request: " + status.error());
+        call.expireWithError(status.error());
+      }
+      if (status.error() == ErrorCode.UNKNOWN_PRODUCER) {
+        epochKeeper.reopenEpoch(transaction.id);
       }
     }
   }
@@ -153,6 +158,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       lastPingNanos = 0;
     } else {
       decisionRequests.resendToGroup(groupId);
+      closedKeys.resendToGroup(groupId);
     }
   }
 
@@ -179,6 +185,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       pingBrokers(transactions, nowNanos);
     }
     offsetSender.advanceTime(nowNanos);
+    closedKeys.removeEndedCalls();
     processFlushes();
     retryCalls();
   }
@@ -194,6 +201,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     processFlushes();
     writeSender.close();
     decisionRequests.clearRequests();
+    closedKeys.removeEndedCalls();
   }
 
   @Override
@@ -209,7 +217,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     Transaction transaction = write.transaction;
     String detail = "The write to " + write.describePartition() + " failed: " + error;
     switch (error) {
-      case PRODUCER_FENCED -> {
+      case PRODUCER_FENCED, UNKNOWN_PRODUCER -> {
         abortTransaction(transaction, AbortReason.FENCED, detail);
         epochKeeper.reopenEpoch(transaction.id);
       }
@@ -259,6 +267,9 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
             transaction,
             Unknown.Reason.REJECTED,
             "A topic with flushed records of the transaction was deleted");
+      } else if (transaction.keyCreationTime != null
+          && view.getMetadata().getClusterVersion() < Versions.V2) {
+        failWrite(transaction, Unknown.Reason.REJECTED, KeyCalls.VERSION_ERROR);
       } else if (!epochKeeper.isCurrentEpoch(transaction.id)) {
         abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
       } else {
@@ -457,6 +468,11 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     }
     CommitCall call = transaction.getCommitCall();
     if (call == null) {
+      return;
+    }
+    if (decision.abortReason() == AbortReason.KEY_CLOSED
+        && call instanceof KeyedCommitCall keyedCall) {
+      closedKeys.addCall(keyedCall, transaction.id.shard());
       return;
     }
     call.receiveOutcome(outcome, null);

@@ -1,10 +1,15 @@
 package io.verdict.client;
 
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -202,14 +207,38 @@ final class TransactionRegistry {
     diskFullFlags.set(shard, diskFull ? 1 : 0);
   }
 
+  /** Replaces a time that may be from before a rollback of the shard. */
+  void resetLogTime(int shard, long logTimeMillis) {
+    logTimesMillis.set(shard, logTimeMillis);
+  }
+
   void advanceLogTime(int shard, long logTimeMillis) {
     if (logTimeMillis > logTimesMillis.get(shard)) {
       logTimesMillis.set(shard, logTimeMillis);
     }
   }
 
-  KeyHandle createKeyHandle(String key) {
-    return new KeyHandle(clusterId, key, logTimesMillis.get(getKeyShard(key)));
+  /**
+   * A creation time backdates the handle, so that resolving it rules out earlier calls' commits
+   * too.
+   */
+  KeyHandle createKeyHandle(String key, @Nullable Instant creationTime) {
+    long logTimeMillis = logTimesMillis.get(getKeyShard(key));
+    long ageMillis = creationTime == null ? 0 : KeyAge.computeAgeMillis(creationTime, clock);
+    return new KeyHandle(clusterId, key, Math.max(0, logTimeMillis - ageMillis));
+  }
+
+  /** Returns the commit request of {@code transaction}. */
+  CoordinatorMessage createCommitRequest(Transaction transaction, int[] participantGroupIds) {
+    var commit =
+        new CommitTransaction(transaction.id, participantGroupIds, transaction.idempotencyKey);
+    Instant creationTime = transaction.keyCreationTime;
+    if (creationTime == null) {
+      return commit;
+    }
+    long logTimeMillis = logTimesMillis.get(transaction.id.shard());
+    return new CommitDatedTransaction(
+        commit, new KeyAge(KeyAge.computeAgeMillis(creationTime, clock), logTimeMillis));
   }
 
   boolean reserveMemory(long bytes) {

@@ -33,6 +33,16 @@ public record Unknown(Handle handle, Reason reason, int attemptCount, String det
      * The records or the request are not acceptable, for example because a topic does not exist or
      * a serializer threw. The same call will end the same way until the cause is removed.
      */
-    REJECTED
+    REJECTED,
+    /**
+     * The key was created before the retention horizon, and no commit of it is stored. This call
+     * committed nothing, and a retry ends the same way.
+     */
+    EXPIRED,
+    /**
+     * A restore or a recovery may have lost this call's commit, or a commit of the key since its
+     * creation time.
+     */
+    OUTCOME_LOST
   }
 }

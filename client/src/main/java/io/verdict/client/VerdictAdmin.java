@@ -10,6 +10,7 @@ import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +78,8 @@ public final class VerdictAdmin implements AutoCloseable {
    *
    * @throws IllegalArgumentException if {@code handle} is from another cluster
    * @throws VerdictException with {@code EXPIRED} if a key handle is first resolved after its
-   *     resolve window and the key is not found; the key may have been committed
+   *     resolve window and the key is not found, and with {@code OUTCOME_LOST} if a restore or a
+   *     recovery may have lost the outcome. Either may hide a commit
    */
   public FinalOutcome resolveOutcome(Handle handle) {
     return awaitCall(() -> resolveOutcomeAsync(handle));
@@ -115,8 +117,23 @@ public final class VerdictAdmin implements AutoCloseable {
 
   /** The asynchronous form of {@link #lookupKey}. */
   public CompletableFuture<KeyStatus> lookupKeyAsync(String idempotencyKey) {
+    return lookupKeyAsync(idempotencyKey, null);
+  }
+
+  /**
+   * As {@link #lookupKey(String)}, but fails with {@code EXPIRED} or {@code OUTCOME_LOST} instead
+   * of giving a negative answer that does not reach back to {@code keyCreationTime}.
+   */
+  public KeyStatus lookupKey(String idempotencyKey, @Nullable Instant keyCreationTime) {
+    return awaitCall(() -> lookupKeyAsync(idempotencyKey, keyCreationTime));
+  }
+
+  /** The asynchronous form of {@link #lookupKey(String, Instant)}. */
+  public CompletableFuture<KeyStatus> lookupKeyAsync(
+      String idempotencyKey, @Nullable Instant keyCreationTime) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
-    return startCall((calls, call) -> calls.lookupKey(call, idempotencyKey));
+    return startCall(
+        (calls, call) -> calls.keys.queryKey(call, idempotencyKey, keyCreationTime, false));
   }
 
   /**
@@ -137,7 +154,7 @@ public final class VerdictAdmin implements AutoCloseable {
 
   /**
    * Returns the transaction that committed {@code idempotencyKey}, or else closes the key. A bare
-   * key has no age, so {@code CLOSED} rules out a commit only within {@link KeyStatus#retention};
+   * key has no age, so {@code CLOSED} rules out a commit only within {@link KeyStatus#coverage};
    * prefer {@link #resolveOutcome} when there is a handle.
    */
   public KeyStatus resolveKey(String idempotencyKey) {
@@ -146,8 +163,23 @@ public final class VerdictAdmin implements AutoCloseable {
 
   /** The asynchronous form of {@link #resolveKey}. */
   public CompletableFuture<KeyStatus> resolveKeyAsync(String idempotencyKey) {
+    return resolveKeyAsync(idempotencyKey, null);
+  }
+
+  /**
+   * As {@link #resolveKey(String)}, but fails as {@link #lookupKey(String, Instant)} does, and then
+   * closes nothing.
+   */
+  public KeyStatus resolveKey(String idempotencyKey, @Nullable Instant keyCreationTime) {
+    return awaitCall(() -> resolveKeyAsync(idempotencyKey, keyCreationTime));
+  }
+
+  /** The asynchronous form of {@link #resolveKey(String, Instant)}. */
+  public CompletableFuture<KeyStatus> resolveKeyAsync(
+      String idempotencyKey, @Nullable Instant keyCreationTime) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
-    return startCall((calls, call) -> calls.resolveKey(call, idempotencyKey));
+    return startCall(
+        (calls, call) -> calls.keys.queryKey(call, idempotencyKey, keyCreationTime, true));
   }
 
   /** Returns the transactions that hold back consumers on live brokers, oldest first. */

@@ -5,6 +5,7 @@ import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -148,19 +149,42 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    *     #beginTransaction(String)}
    */
   public Outcome commitRecords(String idempotencyKey, List<ProducerRecord<K, V>> records) {
+    return commitRecords(idempotencyKey, null, records);
+  }
+
+  /**
+   * As {@link #commitRecords(String, List)}, but commits nothing and returns {@link Unknown} if a
+   * commit of the key since {@code keyCreationTime} may have expired or been lost.
+   *
+   * @param keyCreationTime a time before the key's first commit call, or null if none is known
+   */
+  public Outcome commitRecords(
+      String idempotencyKey,
+      @Nullable Instant keyCreationTime,
+      List<ProducerRecord<K, V>> records) {
     checkArguments(idempotencyKey, records);
-    Unknown refusal = findRefusal(idempotencyKey);
-    return refusal != null ? refusal : awaitOutcome(startKeyedCommit(idempotencyKey, records));
+    Unknown refusal = findRefusal(idempotencyKey, keyCreationTime);
+    return refusal != null
+        ? refusal
+        : awaitOutcome(startKeyedCommit(idempotencyKey, keyCreationTime, records));
   }
 
   /** The asynchronous form of {@link #commitRecords}. A refusal is an already completed future. */
   public CompletableFuture<Outcome> commitRecordsAsync(
       String idempotencyKey, List<ProducerRecord<K, V>> records) {
+    return commitRecordsAsync(idempotencyKey, null, records);
+  }
+
+  /** The asynchronous form of {@link #commitRecords(String, Instant, List)}. */
+  public CompletableFuture<Outcome> commitRecordsAsync(
+      String idempotencyKey,
+      @Nullable Instant keyCreationTime,
+      List<ProducerRecord<K, V>> records) {
     checkArguments(idempotencyKey, records);
-    Unknown refusal = findRefusal(idempotencyKey);
+    Unknown refusal = findRefusal(idempotencyKey, keyCreationTime);
     return refusal != null
         ? CompletableFuture.completedFuture(refusal)
-        : startKeyedCommit(idempotencyKey, records).future;
+        : startKeyedCommit(idempotencyKey, keyCreationTime, records).future;
   }
 
   /**
@@ -185,6 +209,16 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     Limits.checkKey("idempotencyKey", idempotencyKey);
     return registry.beginTransaction(
         idempotencyKey, loop.getMonotonicNanos() + transactionTimeoutNanos);
+  }
+
+  /**
+   * As {@link #beginTransaction(String)}, with the check of {@link #commitRecords(String, Instant,
+   * List)}.
+   */
+  public Transaction beginTransaction(String idempotencyKey, Instant keyCreationTime) {
+    Transaction transaction = beginTransaction(idempotencyKey);
+    transaction.keyCreationTime = keyCreationTime;
+    return transaction;
   }
 
   /**
@@ -385,23 +419,29 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   }
 
   /** Refuses before any record is serialized. */
-  private @Nullable Unknown findRefusal(String key) {
+  private @Nullable Unknown findRefusal(String key, @Nullable Instant keyCreationTime) {
     RefusedException refusal = registry.findRefusal(key);
     return refusal == null
         ? null
         : new Unknown(
-            registry.createKeyHandle(key),
+            registry.createKeyHandle(key, keyCreationTime),
             refusal.getReason(),
             0,
             String.valueOf(refusal.getMessage()));
   }
 
-  private CommitCall startKeyedCommit(String key, List<ProducerRecord<K, V>> records) {
+  private CommitCall startKeyedCommit(
+      String key, @Nullable Instant keyCreationTime, List<ProducerRecord<K, V>> records) {
     long nowNanos = loop.getMonotonicNanos();
-    KeyHandle handle = registry.createKeyHandle(key);
+    KeyHandle handle = registry.createKeyHandle(key, keyCreationTime);
     KeyedCommitCall call =
         new KeyedCommitCall(
-            registry, handle, nowNanos, commitTimeoutNanos, transactionTimeoutNanos);
+            registry,
+            handle,
+            keyCreationTime,
+            nowNanos,
+            commitTimeoutNanos,
+            transactionTimeoutNanos);
     try {
       List<SerializedRecord> serialized = new ArrayList<>(records.size());
       long nowMillis = loop.getWallClockMillis();

@@ -17,7 +17,10 @@ public enum ErrorCode {
   UNKNOWN_TOPIC,
   TOPIC_EXISTS,
   NOT_ENOUGH_BROKERS,
-  /** The state log never issued this producer id and epoch. */
+  /**
+   * The state log has no record of this producer id and epoch. In response to a request of wire
+   * version 1, whose sender may not know {@link #OUTCOME_LOST}, it also stands for that.
+   */
   UNKNOWN_PRODUCER,
   /** A later epoch of this producer exists, or this epoch was closed as idle. */
   PRODUCER_FENCED,
@@ -27,5 +30,7 @@ public enum ErrorCode {
   WRITE_REJECTED,
   /** A key handle was first resolved after its resolve window, and its key was not found. */
   EXPIRED,
-  TIMED_OUT
+  TIMED_OUT,
+  /** A restore or a recovery may have lost the outcome. It may have been a commit. */
+  OUTCOME_LOST
 }

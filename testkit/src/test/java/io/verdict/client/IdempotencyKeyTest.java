@@ -98,7 +98,10 @@ class IdempotencyKeyTest extends SimulatedClientFixture {
     Aborted aborted = (Aborted) commitKey(openProducer(Map.of()), "a");
 
     assertThat(aborted.reason()).isEqualTo(AbortReason.KEY_CLOSED);
-    assertThat(awaitResult(admin.resolveOutcomeAsync(aborted.handle()))).isEqualTo(aborted);
+    assertThat(awaitResult(admin.resolveOutcomeAsync(aborted.handle())))
+        .usingRecursiveComparison()
+        .ignoringFields("detail", "keyCoverage")
+        .isEqualTo(aborted);
   }
 
   @Test

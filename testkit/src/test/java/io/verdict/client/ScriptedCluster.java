@@ -272,6 +272,7 @@ final class ScriptedCluster implements ConnectionHandler {
     KeyState unusedState = closedKeys.contains(key) ? KeyState.CLOSED : KeyState.NOT_FOUND;
     KeyState state = keyWinners.containsKey(key) ? KeyState.COMMITTED : unusedState;
     connection.send(
-        new CoordinatorMessage.KeyStatus(requestId, error, state, keyWinners.get(key), 1, 1_000));
+        new CoordinatorMessage.KeyStatus(
+            requestId, error, state, keyWinners.get(key), 1, Long.MAX_VALUE));
   }
 }

@@ -4,7 +4,9 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.LostInterval;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +160,8 @@ public sealed interface CoordinatorMessage extends Message {
    *
    * @param winner the transaction that committed the key, in state COMMITTED
    * @param logIndex the index of the entry that committed or closed the key, or 0
-   * @param retentionMillis a commit that is at most this old would have been found
+   * @param retentionMillis a commit that is at most this old would have been found; {@link
+   *     Long#MAX_VALUE} if any would
    */
   @Tag(16)
   record KeyStatus(
@@ -169,6 +172,44 @@ public sealed interface CoordinatorMessage extends Message {
       long logIndex,
       long retentionMillis)
       implements CoordinatorMessage {}
+
+  /**
+   * As {@link CommitTransaction}. If the key may have had a commit that the shard no longer stores,
+   * the answer is EXPIRED or OUTCOME_LOST, and the transaction is aborted.
+   */
+  @Tag(60)
+  record CommitDatedTransaction(CommitTransaction commit, KeyAge keyAge)
+      implements CoordinatorMessage {}
+
+  /**
+   * As {@link LookupKey}, or with {@code resolve} as {@link ResolveKey}. If the key may have had a
+   * commit that the shard no longer stores, the answer is an error, and the key is not closed.
+   */
+  @Tag(61)
+  record QueryDatedKey(long requestId, String key, long ageMillis, boolean resolve)
+      implements CoordinatorMessage, Forwardable {}
+
+  /**
+   * Asks which commits a shard may no longer store. That only grows, so it also bounds earlier
+   * answers.
+   */
+  @Tag(62)
+  record GetKeyCoverage(long requestId, int shard) implements CoordinatorMessage, Forwardable {}
+
+  /**
+   * Answers {@link GetKeyCoverage}, linearizably.
+   *
+   * @param horizonAgeMillis an older commit may have expired; {@link Long#MAX_VALUE} if none can
+   *     have
+   */
+  @Tag(63)
+  record KeyCoverageReport(
+      long requestId, ErrorCode error, long horizonAgeMillis, List<LostInterval> lostIntervals)
+      implements CoordinatorMessage {
+    public static KeyCoverageReport createRefusal(GetKeyCoverage request, ErrorCode error) {
+      return new KeyCoverageReport(request.requestId(), error, 0, List.of());
+    }
+  }
 
   /**
    * Carries a home shard's epoch changes to another shard, which applies each once and in order.

@@ -10,19 +10,23 @@ import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.Forwardable;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
+import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
@@ -58,6 +62,7 @@ public final class Coordinator {
    *
    * @param initialVoters the founding membership, used only by replicas that are not yet stored
    * @param leadershipListener is given each replica that gains leadership, to announce it
+   * @param restorePoint null unless the data directory was restored from a backup
    */
   public Coordinator(
       LoopContext context,
@@ -67,6 +72,7 @@ public final class Coordinator {
       Worker.Factory workers,
       KeyValueStore.Factory stores,
       Consumer<Replica> leadershipListener,
+      @Nullable RestorePoint restorePoint,
       CoordinatorConfig config) {
     shardCount = description.shardCount();
     shardsByNumber = new Shard[shardCount];
@@ -82,7 +88,14 @@ public final class Coordinator {
                 initialVoters,
                 replica ->
                     new Shard(
-                        context, replica, shardCount, store, brokers, config, leadershipListener));
+                        context,
+                        replica,
+                        shardCount,
+                        store,
+                        brokers,
+                        config,
+                        leadershipListener,
+                        restorePoint));
         ownedShards.add(shard);
         shardsByNumber[number] = shard;
       }
@@ -99,6 +112,12 @@ public final class Coordinator {
   /** Returns the replicas of this loop's shards. */
   public List<Replica> getReplicas() {
     return ownedShards.stream().map(Shard::getReplica).toList();
+  }
+
+  public KeyStoreUsage getKeyStoreUsage() {
+    return ownedShards.stream()
+        .map(Shard::getKeyStoreUsage)
+        .reduce(KeyStoreUsage.NONE, KeyStoreUsage::addUsage);
   }
 
   private void setTargetVoters(ClusterDescription description) {
@@ -185,32 +204,44 @@ public final class Coordinator {
     dispatcher.register(
         LookupKey.class,
         (connection, message) ->
-            routeToLeader(
-                Limits.isValidKey(message.key()),
-                Shards.getKeyShard(message.key(), shardCount),
-                leader -> leader.keys().lookupKey(connection, message),
-                error ->
-                    refuseKeyRequest(
-                        connection, message, message.requestId(), message.key(), error)));
+            routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
     dispatcher.register(
         ResolveKey.class,
         (connection, message) ->
-            routeToLeader(
-                Limits.isValidKey(message.key())
-                    && message.handleLogTimeMillis() >= ResolveKey.NO_HANDLE,
-                Shards.getKeyShard(message.key(), shardCount),
-                leader -> leader.keys().resolveKey(connection, message),
-                error ->
-                    refuseKeyRequest(
-                        connection, message, message.requestId(), message.key(), error)));
+            routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
+    dispatcher.register(
+        QueryDatedKey.class,
+        (connection, message) ->
+            routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
+    dispatcher.register(
+        CommitDatedTransaction.class,
+        (connection, message) ->
+            routeRequest(
+                TransactionRequest.fromCommit(connection, message.commit(), message.keyAge())));
+    dispatcher.register(
+        GetKeyCoverage.class,
+        (connection, message) -> {
+          routeToLeader(
+              message.shard() >= 0 && message.shard() < shardCount,
+              message.shard(),
+              leader -> leader.keys().reportCoverage(connection, message),
+              error -> connection.send(KeyCoverageReport.createRefusal(message, error)));
+          forwardIfFollower(connection, message.shard(), message);
+        });
   }
 
-  private void refuseKeyRequest(
-      Connection connection, Forwardable message, long requestId, String key, ErrorCode error) {
-    connection.send(KeyManager.createRefusal(requestId, error));
-    if (error == ErrorCode.NOT_LEADER) {
-      forwardIfFollower(connection, Shards.getKeyShard(key, shardCount), message);
-    }
+  private void routeKeyRequest(Connection connection, Forwardable message, KeyRequest request) {
+    int shard = Shards.getKeyShard(request.key(), shardCount);
+    routeToLeader(
+        request.isValid(),
+        shard,
+        leader -> leader.keys().handleRequest(connection, request),
+        error -> {
+          connection.send(KeyManager.createRefusal(request.requestId(), error));
+          if (error == ErrorCode.NOT_LEADER) {
+            forwardIfFollower(connection, shard, message);
+          }
+        });
   }
 
   private void registerProducerHandlers(MessageDispatcher dispatcher) {

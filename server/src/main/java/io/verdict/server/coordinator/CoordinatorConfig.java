@@ -1,13 +1,16 @@
 package io.verdict.server.coordinator;
 
+import com.google.common.math.LongMath;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The coordinator's settings. Counts and sizes are per shard. Nodes may differ, since the leader
  * logs every choice that depends on them.
  *
- * @param keyRetention how long a committed idempotency key is found at least
- * @param resolveWindow how long after its log time a key handle may first be resolved
+ * @param keyRetention how long a committed idempotency key is found at least, or {@link #PERMANENT}
+ * @param resolveWindow how long after its log time a key handle may first be resolved, unless keys
+ *     are permanent
  * @param producerIdleTimeout how long an epoch stays open without any activity
  * @param maxOpenProducers the open producer epochs of the whole cluster
  * @param maxPendingRequests the bound of each request queue of a leader
@@ -23,9 +26,11 @@ public record CoordinatorConfig(
     int maxPendingRequests,
     long logRetentionBytes,
     int relayCommitRate) {
+  public static final Duration PERMANENT = Duration.ofMillis(Long.MAX_VALUE);
+
   public static final CoordinatorConfig DEFAULT =
       new CoordinatorConfig(
-          Duration.ofHours(24),
+          PERMANENT,
           Duration.ofHours(6),
           Duration.ofHours(1),
           100_000,
@@ -51,14 +56,25 @@ public record CoordinatorConfig(
     checkPositive("logRetentionBytes", logRetentionBytes);
   }
 
+  boolean hasPermanentKeys() {
+    return keyRetention.equals(PERMANENT);
+  }
+
+  /** Returns the age of the oldest key just before its generation is dropped. */
+  double getMaxStoredDays() {
+    return hasPermanentKeys()
+        ? Double.POSITIVE_INFINITY
+        : (double) (getKeyLifetimeMillis() + getKeyGenerationMillis()) / TimeUnit.DAYS.toMillis(1);
+  }
+
   /** Returns the log time for which a key is stored. */
   long getKeyLifetimeMillis() {
-    return addDriftMargin(keyRetention.plus(resolveWindow));
+    return hasPermanentKeys() ? Long.MAX_VALUE : addDriftMargin(keyRetention.plus(resolveWindow));
   }
 
   /** Returns the log time for which a key handle can close its key. */
   long getHandleLifetimeMillis() {
-    return addDriftMargin(resolveWindow);
+    return hasPermanentKeys() ? Long.MAX_VALUE : addDriftMargin(resolveWindow);
   }
 
   /** Returns the span of log time whose keys share a table and expire together. */
@@ -66,9 +82,19 @@ public record CoordinatorConfig(
     return getKeyLifetimeMillis() / KEY_GENERATION_COUNT;
   }
 
+  /** Returns the size of the first of the {@link OpenEndedTables}: 1 GiB by default. */
+  long getMinOpenEndedTableBytes() {
+    return LongMath.saturatedMultiply(logRetentionBytes, 4);
+  }
+
   /** Returns the number of entries whose decisions' log indexes expire together. */
   long getLogIndexesPerTable() {
     return logRetentionBytes / SMALL_ENTRY_BYTES + 1;
+  }
+
+  /** Returns the part of {@code lifetimeMillis} that is the margin for drift. */
+  static long getDriftMarginMillis(long lifetimeMillis) {
+    return lifetimeMillis / (DRIFT_MARGIN_DIVISOR + 1);
   }
 
   private static long addDriftMargin(Duration duration) {

@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.verdict.server.coordinator.KeyValueStore.Entry;
 import io.verdict.server.runtime.Disk.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +44,11 @@ final class FullDiskBuffer implements KeyValueStore {
     TreeSet<Long> tableIds = new TreeSet<>(bufferedTables.keySet());
     tableIds.addAll(store.getTableIds());
     return List.copyOf(tableIds);
+  }
+
+  @Override
+  public long getTableBytes(long tableId) throws IOException {
+    return store.getTableBytes(tableId);
   }
 
   @Override

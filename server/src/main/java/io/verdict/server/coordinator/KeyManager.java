@@ -1,10 +1,12 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
-import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ final class KeyManager {
   private final ShardStore store;
   private final LeaderLog log;
   private final CoordinatorConfig config;
+  private final KeyHorizon horizon;
   private final Map<String, RecentKey> recentKeys = new HashMap<>();
   private int pendingRequestCount;
 
@@ -40,6 +43,7 @@ final class KeyManager {
     this.store = store;
     this.log = log;
     this.config = config;
+    this.horizon = new KeyHorizon(state, config);
   }
 
   /**
@@ -66,35 +70,47 @@ final class KeyManager {
         onCommit);
   }
 
-  void lookupKey(Connection connection, LookupKey request) {
-    runRequest(
-        connection,
-        request.requestId(),
-        request.key(),
-        record -> {
-          if (record != null && record.logIndex() == 0) {
-            log.runAfterCommit(() -> lookupKey(connection, request));
-          } else {
-            connection.send(createStatus(request.requestId(), record));
-          }
-        });
+  /** Returns why a transaction must neither commit its key nor report {@code record}, or NONE. */
+  ErrorCode getAgeError(@Nullable KeyRecord record, @Nullable KeyAge age) {
+    return age == null
+        ? ErrorCode.NONE
+        : horizon.getAgeError(record, horizon.getCurrentAgeMillis(age));
   }
 
-  void resolveKey(Connection connection, ResolveKey request) {
+  void handleRequest(Connection connection, KeyRequest request) {
     runRequest(
         connection,
         request.requestId(),
         request.key(),
-        record -> decideResolution(connection, request, record));
+        record -> answerRequest(connection, request, record));
+  }
+
+  void reportCoverage(Connection connection, GetKeyCoverage request) {
+    ErrorCode error = getAdmissionError();
+    if (error != ErrorCode.NONE) {
+      connection.send(KeyCoverageReport.createRefusal(request, error));
+      return;
+    }
+    log.confirmLeadership(
+        () ->
+            connection.send(
+                new KeyCoverageReport(
+                    request.requestId(),
+                    ErrorCode.NONE,
+                    horizon.getHorizonAgeMillis(),
+                    state.getTimeline().getLostIntervals())));
+  }
+
+  private ErrorCode getAdmissionError() {
+    ErrorCode error = log.getResolutionError();
+    boolean isOverloaded =
+        pendingRequestCount + log.getWaitingTaskCount() >= config.maxPendingRequests();
+    return error == ErrorCode.NONE && isOverloaded ? ErrorCode.OVERLOADED : error;
   }
 
   private void runRequest(
       Connection connection, long requestId, String key, Consumer<@Nullable KeyRecord> onRead) {
-    ErrorCode error = log.getResolutionError();
-    if (error == ErrorCode.NONE
-        && pendingRequestCount + log.getWaitingTaskCount() >= config.maxPendingRequests()) {
-      error = ErrorCode.OVERLOADED;
-    }
+    ErrorCode error = getAdmissionError();
     if (error != ErrorCode.NONE) {
       connection.send(createRefusal(requestId, error));
       return;
@@ -111,31 +127,31 @@ final class KeyManager {
         });
   }
 
-  private void decideResolution(
-      Connection connection, ResolveKey request, @Nullable KeyRecord record) {
+  private void answerRequest(
+      Connection connection, KeyRequest request, @Nullable KeyRecord record) {
     String key = request.key();
-    long handleTimeMillis = request.handleLogTimeMillis();
-    boolean hasHandle = handleTimeMillis != ResolveKey.NO_HANDLE;
-    if (handleTimeMillis > state.getLogTimeMillis()) {
-      connection.send(createRefusal(request.requestId(), ErrorCode.INVALID_REQUEST));
+    boolean hasHandle = request.handleLogTimeMillis() != ResolveKey.NO_HANDLE;
+    ErrorCode error =
+        hasHandle
+            ? horizon.getHandleError(record, request.handleLogTimeMillis())
+            : horizon.getAgeError(record, request.ageMillis());
+    if (record != null && record.logIndex() == 0) {
+      log.runAfterCommit(() -> handleRequest(connection, request));
+    } else if (error != ErrorCode.NONE) {
+      connection.send(
+          createRefusal(
+              request.requestId(),
+              hasHandle && error == ErrorCode.OUTCOME_LOST ? ErrorCode.UNKNOWN_PRODUCER : error));
+    } else if (!request.resolve()) {
+      connection.send(createStatus(request.requestId(), record));
     } else if (record == null) {
       long horizonMillis = state.getHandleHorizonMillis();
-      if (hasHandle && handleTimeMillis < horizonMillis) {
-        connection.send(createRefusal(request.requestId(), ErrorCode.EXPIRED));
-      } else {
-        LongFunction<KeyRecord> closed = index -> new KeyRecord.Closed(horizonMillis, index);
-        appendKeyRecord(
-            key,
-            new StateRecord.CloseKey(key, horizonMillis),
-            closed,
-            index -> connection.send(createStatus(request.requestId(), closed.apply(index))));
-      }
-    } else if (record.logIndex() == 0) {
-      log.runAfterCommit(() -> resolveKey(connection, request));
-    } else if (hasHandle
-        && record instanceof KeyRecord.Closed closed
-        && handleTimeMillis < closed.handleHorizonMillis()) {
-      connection.send(createRefusal(request.requestId(), ErrorCode.EXPIRED));
+      LongFunction<KeyRecord> closed = index -> new KeyRecord.Closed(horizonMillis, index);
+      appendKeyRecord(
+          key,
+          new StateRecord.CloseKey(key, horizonMillis),
+          closed,
+          index -> connection.send(createStatus(request.requestId(), closed.apply(index))));
     } else {
       if (hasHandle && record instanceof KeyRecord.Committed committed && !committed.permanent()) {
         appendKeyRecord(
@@ -169,8 +185,7 @@ final class KeyManager {
   }
 
   private KeyStatus createStatus(long requestId, @Nullable KeyRecord record) {
-    long retentionMillis =
-        Math.min(config.keyRetention().toMillis(), state.getStoredKeyAgeMillis());
+    long retentionMillis = horizon.getCompleteAgeMillis();
     if (record instanceof KeyRecord.Committed committed) {
       return new KeyStatus(
           requestId,

@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueStore {
   /** Returns the ids of the existing tables, in ascending order. */
   List<Long> getTableIds();
+
+  /**
+   * Returns the size of a table on disk, which may omit unflushed writes, or 0 if it does not
+   * exist.
+   */
+  long getTableBytes(long tableId) throws IOException;
 
   /** Writes {@code entries}, and creates the table if it does not exist. */
   void putEntries(long tableId, List<Entry> entries) throws IOException;
@@ -38,7 +45,12 @@ public interface KeyValueStore {
   }
 
   /** A key and its value. Neither array is modified. */
-  record Entry(byte[] key, byte[] value) {}
+  record Entry(byte[] key, byte[] value) {
+    boolean hasKeyPrefix(byte[] prefix) {
+      return key.length >= prefix.length
+          && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+  }
 
   /** The store is damaged or incomplete, and only other replicas have its data. */
   final class CorruptStoreException extends IOException {

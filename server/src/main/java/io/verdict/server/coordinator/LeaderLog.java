@@ -6,8 +6,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.raft.Replica;
+import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +28,12 @@ final class LeaderLog {
   /** An idle leader logs its time this often, so that keys and producers still expire. */
   private static final long LOG_TIME_INTERVAL_MILLIS = 2_000;
 
+  /** A lost interval is reported to start at most about this much too early. */
+  private static final long WALL_CLOCK_INTERVAL_MILLIS = 10_000;
+
   private final Replica replica;
+  private final ClusterMetadata metadata;
+  private final Timeline timeline;
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final long term;
@@ -36,6 +44,7 @@ final class LeaderLog {
   private final Multiset<Long> producersWithEpochChange = HashMultiset.create();
   private List<Runnable> unconfirmedTasks = new ArrayList<>();
   private long lastEntryLogTimeMillis;
+  private long nextWallClockLogTimeMillis;
   private int waitingTaskCount;
   private boolean flushScheduled;
   private boolean active = true;
@@ -46,9 +55,12 @@ final class LeaderLog {
     long index;
   }
 
-  LeaderLog(Replica replica, EventLoop loop, CoordinatorConfig config, long logTimeMillis) {
+  LeaderLog(Replica replica, LoopContext context, CoordinatorConfig config, ShardState state) {
+    long logTimeMillis = state.getLogTimeMillis();
     this.replica = replica;
-    this.loop = loop;
+    this.loop = context.loop();
+    this.metadata = context.cluster().getMetadata();
+    this.timeline = state.getTimeline();
     this.config = config;
     this.term = replica.getTerm();
     this.startLogTimeMillis = logTimeMillis;
@@ -200,11 +212,16 @@ final class LeaderLog {
 
   private void appendBatch(Batch batch) {
     lastEntryLogTimeMillis = getLogTimeMillis();
+    if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis
+        && metadata.getClusterVersion() >= Versions.V2) {
+      nextWallClockLogTimeMillis = lastEntryLogTimeMillis + WALL_CLOCK_INTERVAL_MILLIS;
+      batch.records.add(new StateRecord.SetWallClock(loop.getWallClockMillis()));
+    }
     StateLogEntry entry =
         new StateLogEntry(
             lastEntryLogTimeMillis,
-            Math.max(0, lastEntryLogTimeMillis - config.getKeyLifetimeMillis()),
-            Math.max(0, lastEntryLogTimeMillis - config.getHandleLifetimeMillis()),
+            timeline.subtractAge(lastEntryLogTimeMillis, config.getKeyLifetimeMillis()),
+            timeline.subtractAge(lastEntryLogTimeMillis, config.getHandleLifetimeMillis()),
             batch.records);
     batch.index = replica.appendEntry(entry.encodePayload());
     appendedBatches.add(batch);

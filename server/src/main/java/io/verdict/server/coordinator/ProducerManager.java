@@ -25,34 +25,39 @@ final class ProducerManager {
   private final ShardStore store;
   private final LeaderLog log;
   private final EpochPropagator propagator;
+  private final EpochAllocator allocator;
   private final CoordinatorConfig config;
 
   /** The first request of each queue is between its read and its commit; the others wait. */
   private final Map<OpenTarget, ArrayDeque<OpenRequest>> openQueues = new HashMap<>();
 
   private int pendingOpenCount;
-  private long lastProducerId;
 
   private record OpenRequest(Connection connection, OpenProducer message) {}
 
   /** What open requests contend for: a transactional id, or without one their request id. */
   private record OpenTarget(@Nullable String transactionalId, long requestId) {}
 
-  /** The epoch already issued to a request, and the latest one of its transactional id. */
-  private record StoredEpochs(@Nullable EpochId issued, @Nullable EpochId latest) {}
+  /**
+   * The epoch already issued to a request, the latest one of its transactional id, and whether the
+   * new id has a closed one.
+   */
+  private record StoredEpochs(
+      @Nullable EpochId issued, @Nullable EpochId latest, boolean isIdTaken) {}
 
   ProducerManager(
       ShardState state,
       ShardStore store,
       LeaderLog log,
       EpochPropagator propagator,
+      EpochAllocator allocator,
       CoordinatorConfig config) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.propagator = propagator;
     this.config = config;
-    this.lastProducerId = state.getLastProducerId();
+    this.allocator = allocator;
   }
 
   void openProducer(Connection connection, OpenProducer message) {
@@ -80,16 +85,18 @@ final class ProducerManager {
   private void processOpenQueue(OpenTarget target, ArrayDeque<OpenRequest> queue) {
     OpenRequest request = queue.getFirst();
     String transactionalId = target.transactionalId();
+    long producerId = allocator.drawProducerId(request.message());
     store.runQuery(
         schema ->
             new StoredEpochs(
                 schema.getIssuedEpoch(transactionalId, request.message().requestId()),
-                transactionalId == null ? null : schema.getLatestEpoch(transactionalId)),
+                transactionalId == null ? null : schema.getLatestEpoch(transactionalId),
+                schema.hasClosedEpoch(producerId)),
         stored -> {
           if (!log.isActive()) {
             return;
           }
-          decideOpen(request, stored);
+          decideOpen(request, stored, producerId);
           log.runAfterCommit(
               () -> {
                 queue.removeFirst();
@@ -102,7 +109,7 @@ final class ProducerManager {
         });
   }
 
-  private void decideOpen(OpenRequest request, StoredEpochs stored) {
+  private void decideOpen(OpenRequest request, StoredEpochs stored, long producerId) {
     OpenProducer message = request.message();
     EpochId issued = stored.issued();
     EpochId latest = stored.latest();
@@ -116,7 +123,18 @@ final class ProducerManager {
       log.confirmLeadership(() -> completeOpen(request, createRefusal(message, error)));
       return;
     }
-    EpochId next = allocateEpoch(latest);
+    if (stored.isIdTaken() || allocator.isInUse(producerId)) {
+      // The resent request draws another id.
+      completeOpen(request, createRefusal(message, ErrorCode.OVERLOADED));
+      return;
+    }
+    ProducerEpoch previous = latest == null ? null : state.getOpenEpoch(latest.producerId());
+    if (previous != null) {
+      // Every shard applies the changes in order, so the new epoch's propagation implies the
+      // fencing.
+      log.closeEpoch(previous);
+    }
+    EpochId next = new EpochId(producerId, allocator.chooseEpoch(message, latest));
     Peer peer = request.connection().getPeer();
     String principal =
         peer.node() == null
@@ -146,16 +164,6 @@ final class ProducerManager {
       return ErrorCode.LIMIT_EXCEEDED;
     }
     return ErrorCode.NONE;
-  }
-
-  /** A retired producer id may have had epochs that a recovery lost, so it gets no further one. */
-  private EpochId allocateEpoch(@Nullable EpochId latest) {
-    int epoch = latest == null ? 0 : latest.epoch() + 1;
-    if (latest != null && latest.producerId() > state.getLastRetiredProducerId()) {
-      return new EpochId(latest.producerId(), epoch);
-    }
-    lastProducerId += state.getShardCount();
-    return new EpochId(lastProducerId, epoch);
   }
 
   private void completeAfterPropagation(OpenRequest request, EpochId id) {

@@ -22,6 +22,10 @@ record Requester(Connection connection, int inquiringGroupId, long requestId) {
     this(connection, inquiringGroupId, 0);
   }
 
+  boolean isClient() {
+    return inquiringGroupId == CLIENT;
+  }
+
   boolean isPartition() {
     return inquiringGroupId >= 0;
   }

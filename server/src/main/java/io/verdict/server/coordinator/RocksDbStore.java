@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.verdict.server.coordinator.KeyValueStore.CorruptStoreException;
+import io.verdict.server.coordinator.KeyValueStore.Entry;
 import io.verdict.server.runtime.Disk.DiskFullException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -116,6 +118,16 @@ final class RocksDbStore implements KeyValueStore {
   @Override
   public List<Long> getTableIds() {
     return List.copyOf(tables.keySet());
+  }
+
+  @Override
+  public long getTableBytes(long tableId) throws IOException {
+    return runLocked(
+        handleLock.readLock(),
+        () -> {
+          ColumnFamilyHandle table = tables.get(tableId);
+          return table == null ? 0 : database.getLongProperty(table, "rocksdb.live-sst-files-size");
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.LogReader;
@@ -23,8 +24,12 @@ final class Shard implements StateMachine {
   private final BrokerLinks brokers;
   private final CoordinatorConfig config;
   private final Consumer<Replica> leadershipListener;
+  private final @Nullable RestorePoint restorePoint;
   private ShardState state;
   private @Nullable ShardLeader leader;
+
+  /** The entry with which this leader declares a restore before it serves, or 0. */
+  private long declarationIndex;
 
   Shard(
       LoopContext context,
@@ -33,7 +38,9 @@ final class Shard implements StateMachine {
       ShardStore store,
       BrokerLinks brokers,
       CoordinatorConfig config,
-      Consumer<Replica> leadershipListener) {
+      Consumer<Replica> leadershipListener,
+      @Nullable RestorePoint restorePoint) {
+    this.restorePoint = restorePoint;
     this.leadershipListener = leadershipListener;
     this.context = context;
     this.replica = replica;
@@ -54,6 +61,10 @@ final class Shard implements StateMachine {
 
   long getLogTimeMillis() {
     return state.getLogTimeMillis();
+  }
+
+  KeyStoreUsage getKeyStoreUsage() {
+    return KeyStoreUsage.estimateUsage(store.getStoredBytes(), state.getKeysPerDay(), config);
   }
 
   void handleRequest(TransactionRequest request) {
@@ -107,6 +118,8 @@ final class Shard implements StateMachine {
     state.applyEntry(index, StateLogEntry.decodePayload(payload));
     if (leader != null) {
       leader.onEntryApplied(index);
+    } else if (index == declarationIndex && replica.isLeader() && replica.getTerm() == term) {
+      onLeadershipGained();
     }
   }
 
@@ -120,7 +133,24 @@ final class Shard implements StateMachine {
         logTimeMillis = StateLogEntry.decodePayload(entry.payload()).logTimeMillis();
       }
     }
-    return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
+    // The metadata log may have lost its majority too, so the shard's own log also shows the
+    // version.
+    if (state.getTimeline().isEmpty()
+        && context.cluster().getMetadata().getClusterVersion() < Versions.V2) {
+      return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
+          .encodePayload();
+    }
+    return createLossCommand(logTimeMillis);
+  }
+
+  private byte[] createLossCommand(long lastLogTimeMillis) {
+    long wallClockMillis =
+        Math.max(
+            context.loop().getWallClockMillis(),
+            restorePoint == null ? 0 : restorePoint.backupWallClockMillis());
+    StateRecord.DeclareLoss record =
+        new StateRecord.DeclareLoss(replica.getTerm(), wallClockMillis);
+    return Timeline.createLossEntry(lastLogTimeMillis, record, context.loop().getRandom())
         .encodePayload();
   }
 
@@ -138,6 +168,11 @@ final class Shard implements StateMachine {
   @Override
   public void onLeadershipGained() {
     onLeadershipLost();
+    if (restorePoint != null
+        && !restorePoint.isDeclared(replica.getGroupId(), state.getTimeline())) {
+      declarationIndex = replica.appendEntry(createLossCommand(getLogTimeMillis()));
+      return;
+    }
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, config);
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);
@@ -145,6 +180,7 @@ final class Shard implements StateMachine {
 
   @Override
   public void onLeadershipLost() {
+    declarationIndex = 0;
     if (leader != null) {
       leader.log().endTerm();
       leader = null;

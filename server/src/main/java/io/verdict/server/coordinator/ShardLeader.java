@@ -22,7 +22,7 @@ record ShardLeader(
       BrokerLinks brokers,
       CoordinatorConfig config) {
     brokers.openConnections();
-    LeaderLog log = new LeaderLog(replica, context.loop(), config, state.getLogTimeMillis());
+    LeaderLog log = new LeaderLog(replica, context, config, state);
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     TransactionManager transactions =
@@ -31,7 +31,14 @@ record ShardLeader(
         log,
         transactions,
         keys,
-        new ProducerManager(state, store, log, propagator, config),
+        new ProducerManager(
+            state,
+            store,
+            log,
+            propagator,
+            new EpochAllocator(
+                state, log, context.cluster().getMetadata(), context.loop().getRandom()),
+            config),
         propagator,
         new EpochEvictor(state, log, context.cluster(), context.loop(), config),
         new ProducerDirectory(state, store, log, transactions),

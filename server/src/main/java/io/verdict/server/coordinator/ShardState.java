@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardState {
 
   private static final VersionedCodec<Image> CODEC = new VersionedCodec<>(Image.class, 1);
+  private static final VersionedCodec<ImageV2> CODEC_V2 = new VersionedCodec<>(ImageV2.class, 2);
 
   /** Far more than a replica can lag by, and small against the 32 bits of a Kafka producer id. */
   private static final long SKIPPED_PRODUCER_IDS = 1 << 24;
@@ -31,11 +32,15 @@ final class ShardState {
   private final ShardStore store;
   private final Long2ObjectHashMap<ProducerEpoch> openEpochs = new Long2ObjectHashMap<>();
   private final EpochOutbox outbox;
+  private final Timeline timeline;
+  private final KeyRateMeter keyRate;
   private final long[] importedNumbers;
   private final long[] logTimesMillis;
   private long lastEntryIndex;
   private long keyHorizonMillis;
   private long handleHorizonMillis;
+
+  // Only a leader of version 1 uses these, after it has received them in a snapshot.
   private long lastProducerId;
   private long lastRetiredProducerId;
 
@@ -56,24 +61,17 @@ final class ShardState {
       EpochOutbox.Image outbox,
       List<ProducerEpoch.Image> openEpochs) {}
 
+  /** A snapshot of a log that holds records of cluster version 2. */
+  record ImageV2(Image image, Timeline.Image timeline) {}
+
   /** Restores {@code snapshot}, which is empty for the initial state. */
   ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.store = store;
-    Image image =
-        snapshot.length > 0
-            ? CODEC.decode(snapshot)
-            : new Image(
-                0,
-                new long[shardCount],
-                0,
-                0,
-                shard,
-                -1,
-                new long[shardCount],
-                new EpochOutbox.Image(0, List.of()),
-                List.of());
+    ImageV2 decoded = decodeSnapshot(snapshot);
+    Image image = decoded.image();
+    timeline = new Timeline(decoded.timeline());
     lastEntryIndex = image.lastEntryIndex();
     logTimesMillis = image.logTimesMillis();
     keyHorizonMillis = image.keyHorizonMillis();
@@ -85,8 +83,30 @@ final class ShardState {
     for (ProducerEpoch.Image epoch : image.openEpochs()) {
       openEpochs.put(epoch.producerId(), new ProducerEpoch(epoch));
     }
+    keyRate = new KeyRateMeter(getRunningTimeMillis());
     store.checkComplete(lastEntryIndex);
     store.setApplied(lastEntryIndex, keyHorizonMillis);
+  }
+
+  private ImageV2 decodeSnapshot(byte[] snapshot) {
+    if (snapshot.length == 0) {
+      EpochOutbox.Image emptyOutbox = new EpochOutbox.Image(0, List.of());
+      return new ImageV2(
+          new Image(
+              0,
+              new long[shardCount],
+              0,
+              0,
+              shard,
+              -1,
+              new long[shardCount],
+              emptyOutbox,
+              List.of()),
+          Timeline.Image.EMPTY);
+    }
+    return CODEC.canDecode(snapshot)
+        ? new ImageV2(CODEC.decode(snapshot), Timeline.Image.EMPTY)
+        : CODEC_V2.decode(snapshot);
   }
 
   byte[] createSnapshot() {
@@ -94,7 +114,7 @@ final class ShardState {
     for (ProducerEpoch epoch : openEpochs.values()) {
       epochs.add(epoch.createImage());
     }
-    return CODEC.encode(
+    Image image =
         new Image(
             lastEntryIndex,
             logTimesMillis,
@@ -104,27 +124,33 @@ final class ShardState {
             lastRetiredProducerId,
             importedNumbers,
             outbox.createImage(),
-            epochs));
+            epochs);
+    return timeline.isEmpty()
+        ? CODEC.encode(image)
+        : CODEC_V2.encode(new ImageV2(image, timeline.createImage()));
   }
 
   void applyEntry(long index, StateLogEntry entry) {
     check(entry.logTimeMillis() >= getLogTimeMillis(), "Log time decreases at index %d", index);
+    long previousLogTimeMillis = getLogTimeMillis();
     lastEntryIndex = index;
     logTimesMillis[shard] = entry.logTimeMillis();
     keyHorizonMillis = Math.max(keyHorizonMillis, entry.keyHorizonMillis());
     handleHorizonMillis = Math.max(handleHorizonMillis, entry.handleHorizonMillis());
     for (StateRecord record : entry.records()) {
-      applyRecord(index, record);
+      applyRecord(index, record, previousLogTimeMillis);
     }
+    keyRate.advanceTime(getRunningTimeMillis());
     store.setApplied(index, keyHorizonMillis);
   }
 
-  private void applyRecord(long index, StateRecord record) {
+  private void applyRecord(long index, StateRecord record, long previousLogTimeMillis) {
     if (record instanceof StateRecord.Commit commit) {
       applyDecision(commit.transactionId(), new Decision(null, null, index));
       String key = commit.idempotencyKey();
       if (key != null) {
-        store.putExpiringKey(
+        keyRate.countKey();
+        store.putCommittedKey(
             key, new KeyRecord.Committed(commit.transactionId(), index, false), getLogTimeMillis());
       }
     } else if (record instanceof StateRecord.Abort abort) {
@@ -157,6 +183,11 @@ final class ShardState {
       importedNumbers[skip.homeShard()] = skip.lastNumber();
     } else if (record instanceof StateRecord.RecoverShard) {
       applyRecovery();
+    } else if (record instanceof StateRecord.DeclareLoss loss) {
+      timeline.addLoss(index, loss, previousLogTimeMillis, getLogTimeMillis());
+      applyRecovery();
+    } else if (record instanceof StateRecord.SetWallClock clock) {
+      timeline.setWallClock(clock.wallClockMillis());
     } else {
       throw new InvariantViolation("Unhandled state record: " + record);
     }
@@ -255,8 +286,12 @@ final class ShardState {
     return importedNumbers[homeShard];
   }
 
-  long getLastProducerId() {
-    return lastProducerId;
+  Timeline getTimeline() {
+    return timeline;
+  }
+
+  double getKeysPerDay() {
+    return keyRate.getKeysPerDay();
   }
 
   long getLogTimeMillis() {
@@ -267,14 +302,18 @@ final class ShardState {
     return logTimesMillis.clone();
   }
 
-  /** Returns the age up to which keys are stored, which an earlier, shorter retention may limit. */
-  long getStoredKeyAgeMillis() {
-    return keyHorizonMillis == 0 ? Long.MAX_VALUE : getLogTimeMillis() - keyHorizonMillis;
+  /** Returns the running time since {@code logTimeMillis}. */
+  long getAgeMillis(long logTimeMillis) {
+    return getRunningTimeMillis() - timeline.toRunningTime(Math.max(0, logTimeMillis));
   }
 
-  /** Returns the highest producer id that was retired by a recovery, or a negative number. */
-  long getLastRetiredProducerId() {
-    return lastRetiredProducerId;
+  private long getRunningTimeMillis() {
+    return timeline.toRunningTime(getLogTimeMillis());
+  }
+
+  /** Returns the log time before which keys may have been deleted, or 0. */
+  long getKeyHorizonMillis() {
+    return keyHorizonMillis;
   }
 
   long getHandleHorizonMillis() {

@@ -34,6 +34,7 @@ final class ShardStore implements StateMachine.ExternalState {
   private final EventLoop loop;
   private final Worker worker;
   private final Worker maintenanceWorker;
+  private final boolean hasPermanentKeys;
   private final long keyGenerationMillis;
   private final long logIndexesPerTable;
   private final ArrayDeque<Batch> submittedBatches = new ArrayDeque<>();
@@ -48,6 +49,9 @@ final class ShardStore implements StateMachine.ExternalState {
   /** The writes that wait on the heap for disk space. Set by the worker. */
   private volatile int deferredWriteCount;
 
+  /** Set by the maintenance worker after each flush. */
+  private volatile long storedBytes;
+
   private int pendingQueryCount;
   private long appliedIndex;
   private long keyHorizonMillis;
@@ -59,6 +63,12 @@ final class ShardStore implements StateMachine.ExternalState {
     T readValue(StoreSchema schema) throws IOException;
   }
 
+  /** A write that runs on the worker. */
+  @FunctionalInterface
+  interface Write {
+    void writeRecords(StoreSchema schema) throws IOException;
+  }
+
   /** The position of a copy that began when the source had applied {@code startIndex}. */
   record Cursor(long startIndex, long tableId, byte[] firstKey) {}
 
@@ -68,7 +78,7 @@ final class ShardStore implements StateMachine.ExternalState {
   private record OpenStore(KeyValueStore tables, StoreSchema schema) {}
 
   private static final class Batch {
-    final List<Consumer<StoreSchema>> writes = new ArrayList<>();
+    final List<Write> writes = new ArrayList<>();
     final List<String> keys = new ArrayList<>();
     final List<Consumer<@Nullable KeyRecord>> keyCallbacks = new ArrayList<>();
     final List<Query<Runnable>> queries = new ArrayList<>();
@@ -90,12 +100,15 @@ final class ShardStore implements StateMachine.ExternalState {
     this.loop = loop;
     this.worker = workers.createWorker("shard-" + shard + "-store");
     this.maintenanceWorker = workers.createWorker("shard-" + shard + "-maintenance");
+    this.hasPermanentKeys = config.hasPermanentKeys();
     this.keyGenerationMillis = config.getKeyGenerationMillis();
     this.logIndexesPerTable = config.getLogIndexesPerTable();
     worker.submit(
         () -> {
           KeyValueStore tables = stores.openStore(shard);
-          openStore = new OpenStore(tables, new StoreSchema(tables));
+          openStore =
+              new OpenStore(tables, new StoreSchema(tables, config.getMinOpenEndedTableBytes()));
+          measureStoredBytes();
         });
   }
 
@@ -125,7 +138,11 @@ final class ShardStore implements StateMachine.ExternalState {
         });
   }
 
-  void putExpiringKey(String key, KeyRecord record, long logTimeMillis) {
+  void putCommittedKey(String key, KeyRecord record, long logTimeMillis) {
+    if (hasPermanentKeys) {
+      queueWrite(schema -> schema.putOpenEndedKey(key, record, logTimeMillis));
+      return;
+    }
     long tableId = (logTimeMillis / keyGenerationMillis + 1) * keyGenerationMillis;
     queueWrite(schema -> schema.putKey(tableId, key, record));
   }
@@ -141,7 +158,7 @@ final class ShardStore implements StateMachine.ExternalState {
   }
 
   /** Queues a write. Nobody waits for it, so it leaves with the next read, tick or full batch. */
-  void queueWrite(Consumer<StoreSchema> write) {
+  void queueWrite(Write write) {
     batch.writes.add(write);
     pendingWriteCount++;
     if (batch.getOperationCount() >= MAX_BATCH_OPERATIONS) {
@@ -172,6 +189,10 @@ final class ShardStore implements StateMachine.ExternalState {
     } else {
       submittedBatches.getLast().completionTasks.add(task);
     }
+  }
+
+  long getStoredBytes() {
+    return storedBytes;
   }
 
   int getPendingQueryCount() {
@@ -223,8 +244,8 @@ final class ShardStore implements StateMachine.ExternalState {
   private void executeBatch(Batch submitted, long horizonMillis, long baseIndex)
       throws IOException {
     StoreSchema schema = getSchema();
-    for (Consumer<StoreSchema> write : submitted.writes) {
-      write.accept(schema);
+    for (Write write : submitted.writes) {
+      write.writeRecords(schema);
     }
     schema.completeWrites(horizonMillis, baseIndex);
     deferredWriteCount = getTables().retryDeferredWrites();
@@ -259,6 +280,7 @@ final class ShardStore implements StateMachine.ExternalState {
           maintenanceWorker.submit(
               () -> {
                 getTables().flushWrites();
+                measureStoredBytes();
                 loop.execute(onDurable);
               });
         });
@@ -310,6 +332,14 @@ final class ShardStore implements StateMachine.ExternalState {
           getSchema().advanceCompleteIndex(chunk.completeIndex());
           loop.execute(onWritten);
         });
+  }
+
+  private void measureStoredBytes() throws IOException {
+    long byteCount = 0;
+    for (long tableId : getTables().getTableIds()) {
+      byteCount += getTables().getTableBytes(tableId);
+    }
+    storedBytes = byteCount;
   }
 
   private StoreSchema getSchema() {

@@ -68,4 +68,15 @@ public sealed interface StateRecord {
   /** Gives up the changes of another shard up to {@code lastNumber}, which a recovery lost. */
   @Tag(11)
   record SkipEpochChanges(int homeShard, long lastNumber) implements StateRecord {}
+
+  /**
+   * Replaces {@link RecoverShard} in cluster version 2, and also follows a restore. The undecided
+   * transactions of the epochs that it closes are aborted for partitions, and lost for clients.
+   */
+  @Tag(20)
+  record DeclareLoss(long term, long wallClockMillis) implements StateRecord {}
+
+  /** Dates the log, so that a later loss can name its start. It needs cluster version 2. */
+  @Tag(21)
+  record SetWallClock(long wallClockMillis) implements StateRecord {}
 }

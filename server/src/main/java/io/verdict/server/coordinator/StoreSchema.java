@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Except for the complete index, a record never changes once written, so replaying entries and
  * merging another replica's records are safe in any order. A committed key is in the table of its
- * generation, whose id is the log time at which the generation ends. A {@link LogIndexBlock} is in
- * a table whose id is the negated log index at which it ends; such tables are not copied, since
- * replaying the log restores them. All else is permanent.
+ * generation, whose id is the log time at which the generation ends, or without a retention in one
+ * of the {@link OpenEndedTables}. A {@link LogIndexBlock} is in a table whose id is the negated log
+ * index at which it ends; such tables are not copied, since replaying the log restores them. All
+ * else is permanent.
  */
 final class StoreSchema {
   static final long PERMANENT_TABLE_ID = Long.MAX_VALUE;
@@ -56,6 +57,7 @@ final class StoreSchema {
       new VersionedCodec<>(EpochId.class, 1);
 
   private final KeyValueStore store;
+  private final OpenEndedTables openEndedTables;
   private final Map<Long, List<KeyValueStore.Entry>> writesByTable = new TreeMap<>();
 
   // Resent requests ask for the same pages, which are decoded once per batch.
@@ -67,8 +69,14 @@ final class StoreSchema {
   /** Names an epoch. */
   record EpochId(long producerId, int epoch) {}
 
-  StoreSchema(KeyValueStore store) {
+  StoreSchema(KeyValueStore store, long minOpenEndedTableBytes) {
     this.store = store;
+    byte[] zeroDigestKey = Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
+    this.openEndedTables = new OpenEndedTables(store, zeroDigestKey, minOpenEndedTableBytes);
+  }
+
+  void putOpenEndedKey(String key, KeyRecord record, long logTimeMillis) throws IOException {
+    putKey(openEndedTables.prepareTable(logTimeMillis), key, record);
   }
 
   void putKey(long tableId, String key, KeyRecord record) {
@@ -120,11 +128,12 @@ final class StoreSchema {
     for (Map.Entry<Long, List<KeyValueStore.Entry>> writes : writesByTable.entrySet()) {
       long tableId = writes.getKey();
       store.putEntries(tableId, writes.getValue());
-      if (tableId != PERMANENT_TABLE_ID) {
+      if (tableId != PERMANENT_TABLE_ID && !OpenEndedTables.isOpenEnded(tableId)) {
         latestGenerationId = Math.max(latestGenerationId, tableId);
       }
     }
     writesByTable.clear();
+    openEndedTables.dropExpiredTables(keyHorizonMillis);
     for (long tableId : store.getTableIds()) {
       if (holdsLogIndexes(tableId)) {
         if (-tableId <= logBaseIndex) {
@@ -138,7 +147,7 @@ final class StoreSchema {
     }
   }
 
-  /** Returns each key's record, or null. A permanent record precedes those of the generations. */
+  /** Returns each key's record, or null. */
   @Nullable KeyRecord[] getKeys(List<String> keys) throws IOException {
     @Nullable KeyRecord[] records = new KeyRecord[keys.size()];
     if (keys.isEmpty()) {
@@ -156,7 +165,14 @@ final class StoreSchema {
       for (int index = 0; index < records.length; index++) {
         byte[] value = values.get(index);
         if (value != null) {
-          records[index] = KEY_CODEC.decode(value);
+          // A replica may still hold a commit that had expired when the key was used again.
+          KeyRecord record = KEY_CODEC.decode(value);
+          KeyRecord other = records[index];
+          if (other == null
+              || tableId == PERMANENT_TABLE_ID
+              || record.logIndex() > other.logIndex()) {
+            records[index] = record;
+          }
         }
       }
     }
@@ -228,6 +244,12 @@ final class StoreSchema {
     return closedEpoch;
   }
 
+  boolean hasClosedEpoch(long producerId) throws IOException {
+    byte[] prefix = Arrays.copyOf(createEpochKey(producerId, 0), 1 + Long.BYTES);
+    return store.scanEntries(PERMANENT_TABLE_ID, prefix, 1).stream()
+        .anyMatch(entry -> entry.hasKeyPrefix(prefix));
+  }
+
   /** Returns the epoch that was issued to an open request, or null. */
   @Nullable EpochId getIssuedEpoch(@Nullable String transactionalId, long requestId)
       throws IOException {
@@ -238,7 +260,7 @@ final class StoreSchema {
   @Nullable EpochId getLatestEpoch(String transactionalId) throws IOException {
     byte[] prefix = createDigestKey(NAMED_EPOCH, transactionalId, 0).array();
     for (KeyValueStore.Entry entry : store.scanEntries(PERMANENT_TABLE_ID, prefix, 1)) {
-      if (Arrays.equals(Arrays.copyOf(entry.key(), prefix.length), prefix)) {
+      if (entry.hasKeyPrefix(prefix)) {
         return EPOCH_ID_CODEC.decode(entry.value());
       }
     }

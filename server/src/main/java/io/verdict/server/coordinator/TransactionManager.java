@@ -362,12 +362,18 @@ final class TransactionManager {
     String key = request.idempotencyKey();
     AbortReason abortReason = request.abortReason();
     Tracer.recordStage(Stage.KEY_CHECKED, id);
+    ErrorCode ageError = keys.getAgeError(keyRecord, request.keyAge());
     if (log.hasUncommittedEpochChange(id.producerId())) {
       log.runAfterCommit(() -> prepareDecision(pending));
     } else if (state.getOpenEpoch(id.producerId(), id.epoch()) == null) {
       completeDecision(pending, new Decision(AbortReason.FENCED, null, 0));
     } else if (abortReason != null) {
       appendAbort(pending, abortReason, null);
+    } else if (ageError != ErrorCode.NONE) {
+      // A producer that misses this error sees the abort, and its next attempt gets the error
+      // again.
+      sendUndecided(request, ageError);
+      appendAbort(pending, AbortReason.WRITE_FAILED, null);
     } else if (keyRecord instanceof KeyRecord.Committed committed) {
       appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
     } else if (keyRecord != null) {
@@ -458,7 +464,11 @@ final class TransactionManager {
 
   /** Answers a repeated request. The leader that decided may have failed before it pushed. */
   private void sendDecision(TransactionRequest request, Decision decision) {
-    request.sendDecision(decision, store, state.getLogTimeMillis());
+    if (request.requester().isClient() && state.getTimeline().isPresumedByLoss(decision)) {
+      sendUndecided(request, ErrorCode.UNKNOWN_PRODUCER);
+    } else {
+      request.sendDecision(decision, store, state.getLogTimeMillis());
+    }
     pushOutcome(request.id(), decision, request.participantGroupIds());
   }
 

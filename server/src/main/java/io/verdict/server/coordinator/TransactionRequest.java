@@ -13,6 +13,7 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
@@ -30,20 +31,37 @@ record TransactionRequest(
     boolean commit,
     @Nullable AbortReason abortReason,
     @Nullable String idempotencyKey,
-    int[] participantGroupIds) {
+    int[] participantGroupIds,
+    @Nullable KeyAge keyAge) {
   private static final int[] NO_PARTICIPANTS = {};
 
   /** Beyond this backlog of the store, a status omits the log index instead of adding to it. */
   private static final int MAX_PENDING_INDEX_QUERIES = 200_000;
 
+  private TransactionRequest(
+      Requester requester,
+      TransactionId id,
+      boolean commit,
+      @Nullable AbortReason abortReason,
+      @Nullable String idempotencyKey,
+      int[] participantGroupIds) {
+    this(requester, id, commit, abortReason, idempotencyKey, participantGroupIds, null);
+  }
+
   static TransactionRequest fromMessage(Connection connection, CommitTransaction message) {
+    return fromCommit(connection, message, null);
+  }
+
+  static TransactionRequest fromCommit(
+      Connection connection, CommitTransaction message, @Nullable KeyAge keyAge) {
     return new TransactionRequest(
         new Requester(connection, Requester.CLIENT),
         message.transactionId(),
         true,
         null,
         message.idempotencyKey(),
-        message.participantGroupIds());
+        message.participantGroupIds(),
+        keyAge);
   }
 
   static TransactionRequest fromMessage(Connection connection, AbortTransaction message) {

@@ -23,8 +23,12 @@ final class VersionedCodec<T> {
     return bytes;
   }
 
+  boolean canDecode(byte[] bytes) {
+    return bytes[0] == version;
+  }
+
   T decode(byte[] bytes) {
-    if (bytes[0] != version) {
+    if (!canDecode(bytes)) {
       throw new MalformedDataException(
           "%s has format version %d, but this release supports version %d"
               .formatted(type.getSimpleName(), bytes[0], version));

@@ -34,7 +34,7 @@ final class HttpError extends RuntimeException {
         switch (error) {
           case INVALID_REQUEST, LIMIT_EXCEEDED, UNKNOWN_PRODUCER -> 400;
           case NOT_AUTHORIZED -> 403;
-          case EXPIRED -> 410;
+          case EXPIRED, OUTCOME_LOST -> 410;
           default -> 503;
         };
     return new HttpError(statusCode, error.name(), message);

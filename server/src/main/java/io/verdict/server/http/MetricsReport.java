@@ -21,6 +21,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.coordinator.KeyStoreUsage;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LatencyHistogram;
@@ -54,7 +55,8 @@ final class MetricsReport {
       long electionCount,
       long replicaLag,
       long stableOffsetLag,
-      long oldestOpenMillis) {}
+      long oldestOpenMillis,
+      KeyStoreUsage keyStore) {}
 
   private record ClusterSample(
       long groupsWithoutQuorum, long offlinePartitionCount, long deadBrokerCount) {}
@@ -71,6 +73,7 @@ final class MetricsReport {
                   node.getLoops().stream().map(loop -> loop.context().metrics()).toList());
               report.addReplicationMetrics(loops, cluster);
               report.addStorageMetrics(node.getStorage());
+              report.addSpaceMetrics(loops, node.getStorage().getMetrics().availableBytes());
               report.addProcessMetrics();
               return report.toResponse();
             });
@@ -96,7 +99,8 @@ final class MetricsReport {
         raft.getElectionCount(),
         raft.getMaxReplicaLag(),
         stableOffsetLag,
-        oldestOpenMillis);
+        oldestOpenMillis,
+        loop.coordinator() == null ? KeyStoreUsage.NONE : loop.coordinator().getKeyStoreUsage());
   }
 
   private static ClusterSample sampleCluster(ObservedNode.Loop loop) {
@@ -209,6 +213,19 @@ final class MetricsReport {
         "disk_full",
         "1 while the node refuses writes for lack of disk space.",
         counters.diskFull() ? 1 : 0);
+  }
+
+  private void addSpaceMetrics(List<LoopSample> loops, long availableBytes) {
+    KeyStoreUsage usage =
+        loops.stream()
+            .map(LoopSample::keyStore)
+            .reduce(KeyStoreUsage.NONE, KeyStoreUsage::addUsage);
+    addGauge("disk_available_bytes", "Free disk space beyond the reserve.", availableBytes);
+    addGauge("key_store_bytes", "Disk space of keys, outcomes and epochs.", usage.storedBytes());
+    addGauge(
+        "key_store_days_left",
+        "Days until idempotency keys fill the disk, at the rate of the last one to two days.",
+        usage.computeDaysLeft(availableBytes));
   }
 
   private void addProcessMetrics() {

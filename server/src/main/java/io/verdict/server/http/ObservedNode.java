@@ -2,6 +2,7 @@ package io.verdict.server.http;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.server.broker.Broker;
+import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.wal.NodeStorage;
@@ -26,8 +27,15 @@ public final class ObservedNode {
   private final Executor completionExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-query", true));
 
-  /** The components of one event loop; {@code broker} is null without that role. */
-  public record Loop(LoopContext context, RaftHost raft, @Nullable Broker broker) {}
+  /**
+   * The components of one event loop; {@code broker} and {@code coordinator} are null without their
+   * role.
+   */
+  public record Loop(
+      LoopContext context,
+      RaftHost raft,
+      @Nullable Broker broker,
+      @Nullable Coordinator coordinator) {}
 
   public ObservedNode(CompletableFuture<List<Loop>> servingLoops, Supplier<NodeStorage> storage) {
     this.servingLoops = servingLoops;

@@ -31,6 +31,7 @@ public final class DataDirectory {
   private final StorageOpener storageOpener;
   private final RandomGenerator random;
   private final long incarnationId;
+  private final @Nullable RestoreMarker restoreMarker;
   private volatile DirectoryIdentity identity;
   private volatile NodeStorage storage;
 
@@ -60,6 +61,8 @@ public final class DataDirectory {
             ? storedIdentity
             : new DirectoryIdentity(nodeId, createDirectoryId(), null, Map.of(), true);
     storage = recoverStorage();
+    restoreMarker =
+        disk.exists(RestoreMarker.FILE.path()) ? RestoreMarker.FILE.readRequiredRecord(disk) : null;
   }
 
   public NodeStorage getStorage() {
@@ -69,6 +72,13 @@ public final class DataDirectory {
   /** Returns null until the node has founded or joined a cluster. */
   public @Nullable Founding getFounding() {
     return identity.founding();
+  }
+
+  /** Returns null unless the logs come from a backup. */
+  public @Nullable RestoreMarker getRestoreMarker() {
+    return restoreMarker != null && restoreMarker.directoryId() == identity.directoryId()
+        ? restoreMarker
+        : null;
   }
 
   public NodeIdentity getNodeIdentity() {

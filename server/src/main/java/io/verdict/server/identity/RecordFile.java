@@ -19,6 +19,14 @@ record RecordFile<T>(String path, Codec<T> codec) {
     return new RecordFile<>(otherPath, codec);
   }
 
+  T readRequiredRecord(Disk disk) throws IOException {
+    T value = readRecord(disk);
+    if (value == null) {
+      throw new IOException("File '%s' is missing or corrupt".formatted(path));
+    }
+    return value;
+  }
+
   /** Returns null if the file is absent or corrupt. */
   @Nullable T readRecord(Disk disk) throws IOException {
     if (!disk.exists(path)) {

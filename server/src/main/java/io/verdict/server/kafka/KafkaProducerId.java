@@ -62,7 +62,8 @@ public record KafkaProducerId(long producerId, int epoch, int timeoutSeconds) {
    * failed job by opening ids until it gets that epoch.
    */
   int getInitialKafkaEpoch() {
-    return Math.min(1, epoch);
+    // The home shard issues an even epoch first, and odd ones afterwards.
+    return epoch % 2;
   }
 
   public int getTimeoutMillis() {

@@ -38,7 +38,9 @@ public record ComponentConfigs(
             .withMaxClusterVersion(
                 settings.getInteger(Setting.CLUSTER_VERSION_MAX, Versions.V1, Versions.LATEST)),
         new CoordinatorConfig(
-            getKeyDuration(settings, Setting.KEY_RETENTION_MS),
+            settings.getLong(Setting.KEY_RETENTION_MS, -1, MAX_KEY_DURATION.toMillis()) == -1
+                ? CoordinatorConfig.PERMANENT
+                : getKeyDuration(settings, Setting.KEY_RETENTION_MS),
             getKeyDuration(settings, Setting.KEY_RESOLVE_WINDOW_MS),
             coordinator.producerIdleTimeout(),
             coordinator.maxOpenProducers(),

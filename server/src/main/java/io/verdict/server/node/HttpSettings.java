@@ -58,7 +58,10 @@ public final class HttpSettings {
                             .map(
                                 loop ->
                                     new ObservedNode.Loop(
-                                        loop.context(), loop.raft(), loop.broker()))
+                                        loop.context(),
+                                        loop.raft(),
+                                        loop.broker(),
+                                        loop.coordinator()))
                             .toList()),
             node::getStorage);
     HttpServer.startServer(listener, observed, authenticator, hostNames, clientProperties);

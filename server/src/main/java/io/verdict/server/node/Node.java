@@ -18,8 +18,10 @@ import io.verdict.server.controller.PartitionReporter;
 import io.verdict.server.controller.ServiceReporter;
 import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.coordinator.KeyValueStore;
+import io.verdict.server.coordinator.RestorePoint;
 import io.verdict.server.group.GroupNode;
 import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.identity.RestoreMarker;
 import io.verdict.server.identity.StartupCheck;
 import io.verdict.server.identity.Witness;
 import io.verdict.server.identity.WitnessStore;
@@ -238,6 +240,7 @@ public final class Node {
             new Controller(
                 context, raft, founding.controllers(), leaderships, components.controller());
       }
+      RestoreMarker marker = directory.getRestoreMarker();
       coordinator =
           new Coordinator(
               context,
@@ -247,6 +250,9 @@ public final class Node {
               this::createStoreWorker,
               environment.stores(),
               leaderships.createListener(loop),
+              marker == null
+                  ? null
+                  : new RestorePoint(marker.backupWallClockMillis(), marker.lastTerms()),
               components.coordinator());
     }
     Broker broker = null;

@@ -57,9 +57,11 @@ public enum Setting {
       Integer.toString(Versions.LATEST),
       "The highest cluster version that a controller enables once every node supports it. A node of an older release cannot rejoin afterwards."),
   KEY_RETENTION_MS(
-      "86400000",
-      "How long a committed idempotency key rejects duplicates. Give every controller the same value."),
-  KEY_RESOLVE_WINDOW_MS("21600000", "How long a key handle can wait for its first resolution."),
+      "-1",
+      "How long a committed idempotency key rejects duplicates; -1 is permanently. Give every controller the same value."),
+  KEY_RESOLVE_WINDOW_MS(
+      "21600000",
+      "How long a key handle can wait for its first resolution, unless keys are permanent."),
   KEY_STORE_MEMORY_MIB(
       "1024", "A controller's memory, outside the heap, for keys and old outcomes."),
   KAFKA_END_TXN_RETRY(

@@ -36,8 +36,10 @@ import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
@@ -45,6 +47,7 @@ import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
+import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
@@ -145,15 +148,29 @@ public final class MessageGuard {
         (write, error) -> new WriteResponse(write.groupId(), write.writeSequence(), error, -1));
     addRule(
         CommitTransaction.class,
-        (principal, commit) ->
-            commit.idempotencyKey() == null
-                ? ErrorCode.NONE
-                : authorizer.authorizeRequest(
-                    principal, WRITE, IDEMPOTENCY_KEY, commit.idempotencyKey()),
+        this::authorizeCommit,
         (commit, error) -> new TransactionStatus(commit.transactionId(), error, null, 0));
+    addRule(
+        CommitDatedTransaction.class,
+        (principal, dated) -> authorizeCommit(principal, dated.commit()),
+        (dated, error) -> new TransactionStatus(dated.commit().transactionId(), error, null, 0));
+  }
+
+  private ErrorCode authorizeCommit(String principal, CommitTransaction commit) {
+    return commit.idempotencyKey() == null
+        ? ErrorCode.NONE
+        : authorizer.authorizeRequest(principal, WRITE, IDEMPOTENCY_KEY, commit.idempotencyKey());
   }
 
   private void addKeyRules() {
+    // This reveals no key.
+    allowAuthenticated(GetKeyCoverage.class);
+    addRule(
+        QueryDatedKey.class,
+        (principal, query) ->
+            authorizer.authorizeRequest(
+                principal, query.resolve() ? RESOLVE : DESCRIBE, IDEMPOTENCY_KEY, query.key()),
+        (query, error) -> createKeyRefusal(query.requestId(), error));
     addRule(
         LookupKey.class,
         (principal, lookup) ->

@@ -40,6 +40,7 @@ public final class NodeStorage implements AutoCloseable {
   private final WalWriter walWriter;
   private final SegmentStore segmentStore;
   private final Checkpointer checkpointer;
+  private volatile long availableBytes;
   private volatile boolean diskFull;
   private volatile boolean closed;
 
@@ -224,6 +225,7 @@ public final class NodeStorage implements AutoCloseable {
         checkpointer.getUncheckpointedBytes(),
         segmentStore.getReadCount(),
         segmentStore.getCorruptReadCount(),
+        availableBytes,
         diskFull);
   }
 
@@ -266,8 +268,9 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   private void checkFreeSpace() throws IOException {
+    long usableBytes = disk.getUsableBytes();
+    availableBytes = Math.max(0, usableBytes - config.reserveBytes());
     diskFull =
-        disk.getUsableBytes() < config.reserveBytes()
-            || workers.stream().anyMatch(StorageWorker::isBlocked);
+        usableBytes < config.reserveBytes() || workers.stream().anyMatch(StorageWorker::isBlocked);
   }
 }

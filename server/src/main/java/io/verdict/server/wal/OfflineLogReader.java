@@ -29,6 +29,7 @@ public final class OfflineLogReader {
       long baseIndex,
       long commitIndex,
       long lastIndex,
+      long lastTerm,
       Snapshot snapshot) {}
 
   /** Receives entries in index order. */
@@ -102,6 +103,9 @@ public final class OfflineLogReader {
         group.segments().isEmpty() ? snapshotIndex : group.segments().get(0).baseIndex(),
         group.commitIndex(),
         snapshotIndex + group.entries().size(),
+        group.entries().isEmpty()
+            ? group.snapshot().term()
+            : group.entries().get(group.entries().size() - 1).term(),
         group.snapshot());
   }
 }

@@ -9,6 +9,7 @@ package io.verdict.server.wal;
  * @param uncheckpointedBytes the size of the WAL records that a restart would replay now
  * @param segmentReadCount the reads that were not served from memory
  * @param corruptReadCount the segment reads that failed
+ * @param availableBytes the free disk space beyond the reserve
  */
 public record StorageMetrics(
     long walSyncCount,
@@ -19,4 +20,5 @@ public record StorageMetrics(
     long uncheckpointedBytes,
     long segmentReadCount,
     long corruptReadCount,
+    long availableBytes,
     boolean diskFull) {}

@@ -38,7 +38,7 @@ public final class ClusterSimulation {
   final CheckoutWorkload workload;
   final ActiveFaults faults;
 
-  private final SafetyMonitor monitor;
+  final SafetyMonitor monitor;
   private final List<SimulatedReader> readers = new ArrayList<>();
 
   ClusterSimulation(RunContext context, ClusterPlan plan) {

@@ -52,6 +52,12 @@ final class SafetyMonitor {
     }
   }
 
+  /** Discards what it has seen, because the test rolls every node back. */
+  void resetHistory() {
+    outcomes.clear();
+    groups.clear();
+  }
+
   private void checkOutcome(TransactionId transactionId, boolean committed) {
     Boolean previous = outcomes.putIfAbsent(transactionId, committed);
     if (previous != null && previous != committed) {

@@ -3,6 +3,7 @@ package io.verdict.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.server.coordinator.KeyValueStore;
+import io.verdict.server.coordinator.KeyValueStore.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -91,6 +92,13 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
     @Override
     public List<Long> getTableIds() {
       return List.copyOf(tables.keySet());
+    }
+
+    @Override
+    public long getTableBytes(long tableId) {
+      return tables.getOrDefault(tableId, new Table()).flushed.entrySet().stream()
+          .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+          .sum();
     }
 
     @Override

@@ -31,6 +31,15 @@ abstract class CoordinatorFixture {
   static final CoordinatorConfig CONFIG =
       new CoordinatorConfig(
           KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10, 16_000);
+  static final CoordinatorConfig PERMANENT_CONFIG =
+      new CoordinatorConfig(
+          CoordinatorConfig.DEFAULT.keyRetention(),
+          RESOLVE_WINDOW,
+          IDLE_TIMEOUT,
+          1_000,
+          200_000,
+          16 << 10,
+          16_000);
   static final String TRANSACTIONAL_ID = "checkout-1";
   static final int HOME_SHARD = Shards.getHomeShard(TRANSACTIONAL_ID, SHARD_COUNT);
   static final int OTHER_SHARD = (HOME_SHARD + 1) % SHARD_COUNT;

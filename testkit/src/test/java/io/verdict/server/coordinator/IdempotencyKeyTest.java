@@ -177,7 +177,7 @@ class IdempotencyKeyTest extends CoordinatorFixture {
   void absenceDoesNotClaimARetentionThatWasRaisedAfterTheKeyExpired() {
     commitTransaction(createId(KEY_SHARD, 0), KEY);
     simulator.runFor(EXPIRY_DELAY);
-    cluster.setConfig(CoordinatorConfig.DEFAULT);
+    cluster.setConfig(PERMANENT_CONFIG);
     cluster.restartAllAfterPowerLoss();
 
     KeyStatus status = lookupKey();
@@ -201,8 +201,8 @@ class IdempotencyKeyTest extends CoordinatorFixture {
   }
 
   @Test
-  void handleFromTheFutureIsInvalid() {
-    assertThat(resolveKey(Long.MAX_VALUE).error()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  void handleFromRolledBackEntriesClosesNothing() {
+    assertThat(resolveKey(Long.MAX_VALUE).error()).isEqualTo(ErrorCode.UNKNOWN_PRODUCER);
     assertThat(lookupKey().state()).isEqualTo(KeyState.NOT_FOUND);
   }
 

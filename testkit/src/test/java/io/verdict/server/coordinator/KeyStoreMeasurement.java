@@ -130,7 +130,8 @@ class KeyStoreMeasurement {
   private static void preloadShard(KeyValueStore.Factory stores, int shard) {
     try {
       KeyValueStore store = stores.openStore(shard);
-      StoreSchema schema = new StoreSchema(store);
+      StoreSchema schema =
+          new StoreSchema(store, CoordinatorConfig.DEFAULT.getMinOpenEndedTableBytes());
       long keyCount = 0;
       for (long number = 0; number < KEY_COUNT; number++) {
         String key = createKey(number);

@@ -7,6 +7,7 @@ import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
 import io.verdict.server.raft.LogReader;
+import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +19,11 @@ class LogIndexTest extends CoordinatorFixture {
 
   @Test
   void commitHasItsIndexWhileTheLogRetainsItsEntry() {
+    // Enough to retain half a page of decisions.
+    startCluster(
+        StorageConfig.TINY,
+        new CoordinatorConfig(
+            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 20 << 10, 16_000));
     decideTransactions(3 * OutcomePage.SIZE + 5);
     assertRetainedIndexes();
 

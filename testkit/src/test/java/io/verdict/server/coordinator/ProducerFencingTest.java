@@ -23,7 +23,9 @@ import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
 import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +39,7 @@ class ProducerFencingTest extends CoordinatorFixture {
 
     OpenProducerResponse successor = openProducer(TRANSACTIONAL_ID);
 
-    assertThat(successor.producerId()).isEqualTo(producer.producerId());
+    assertThat(successor.producerId()).isNotEqualTo(producer.producerId());
     assertThat(successor.epoch()).isEqualTo(producer.epoch() + 1);
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       assertThat(commitTransaction(createId(shard, 0), null).abortReason())
@@ -50,6 +52,18 @@ class ProducerFencingTest extends CoordinatorFixture {
 
   @Test
   void race5ConcurrentOpensGetDifferentEpochsAndTheLaterOneWins() {
+    Map<Integer, Long> producerIdsByEpoch = new HashMap<>();
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) -> {
+              if (message instanceof PropagateEpochs propagation) {
+                propagation
+                    .changes()
+                    .forEach(change -> producerIdsByEpoch.put(change.epoch(), change.producerId()));
+              }
+              return 0;
+            });
     List<OpenProducerResponse> responses =
         exchangeMessages(HOME_SHARD, OpenProducerResponse.class, createOpen(1), createOpen(2));
 
@@ -60,7 +74,8 @@ class ProducerFencingTest extends CoordinatorFixture {
     assertThat(loser.error() == ErrorCode.PRODUCER_FENCED || loser.epoch() == winner.epoch() - 1)
         .isTrue();
     TransactionId loserId =
-        new TransactionId(winner.producerId(), winner.epoch() - 1, OTHER_SHARD, 0);
+        new TransactionId(
+            producerIdsByEpoch.get(winner.epoch() - 1), winner.epoch() - 1, OTHER_SHARD, 0);
     assertThat(commitTransaction(loserId, null).abortReason()).isEqualTo(AbortReason.FENCED);
     assertThat(commitTransaction(createId(winner, OTHER_SHARD, 0), null).isCommitted()).isTrue();
   }

@@ -8,6 +8,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.transaction.AbortReason;
@@ -44,8 +45,7 @@ class ShardRecoveryTest extends CoordinatorFixture {
         .doesNotContainAnyElementsOf(lost.stream().map(owner -> createId(owner, 0, 0)).toList());
     opened.forEach(this::assertCommitsOnEveryShard);
     for (OpenProducerResponse zombie : lost) {
-      assertThat(commitTransaction(createId(zombie, 0, 0), null).abortReason())
-          .isEqualTo(AbortReason.FENCED);
+      assertLost(createId(zombie, 0, 0));
     }
     cluster.restartAllAfterPowerLoss();
     OpenProducerResponse successor = openProducer(replacedId);
@@ -62,9 +62,20 @@ class ShardRecoveryTest extends CoordinatorFixture {
     openProducer(transactionalId);
     recoverFromFirstHost();
 
-    assertThat(commitTransaction(createId(zombie, LAGGING_SHARD, 0), null).abortReason())
-        .isEqualTo(AbortReason.FENCED);
+    assertLost(createId(zombie, LAGGING_SHARD, 0));
     assertCommitsOnEveryShard(openProducer(transactionalId));
+  }
+
+  @Test
+  void lostCommitIsNotReportedAsAborted() {
+    commitTransaction(createId(LAGGING_SHARD, 0), null);
+    delayLaggingShard();
+    assertThat(commitTransaction(createId(LAGGING_SHARD, 1), null).isCommitted()).isTrue();
+    recoverFromFirstHost();
+
+    assertThat(resolveTransaction(createId(LAGGING_SHARD, 0)).isCommitted()).isTrue();
+    assertThat(resolveTransaction(createId(LAGGING_SHARD, 1))).isNull();
+    assertLost(createId(LAGGING_SHARD, 1));
   }
 
   @Test
@@ -99,8 +110,15 @@ class ShardRecoveryTest extends CoordinatorFixture {
     cluster.restartAllAfterPowerLoss();
     simulator.runFor(Duration.ofSeconds(10));
 
-    assertThat(commitTransaction(createId(zombie, LAGGING_SHARD, 0), null).abortReason())
-        .isEqualTo(AbortReason.FENCED);
+    assertLost(createId(zombie, LAGGING_SHARD, 0));
+  }
+
+  /** The transaction cannot commit any more, but lost entries may have committed it. */
+  private void assertLost(TransactionId id) {
+    TransactionStatus status =
+        cluster.runCall(client, caller -> caller.commitTransaction(id, null));
+    assertThat(status.error()).isEqualTo(ErrorCode.UNKNOWN_PRODUCER);
+    assertThat(status.decision()).isNull();
   }
 
   private void assertCommitsOnEveryShard(OpenProducerResponse owner) {

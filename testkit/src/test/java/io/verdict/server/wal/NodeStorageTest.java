@@ -213,7 +213,7 @@ final class NodeStorageTest {
     assertThat(log)
         .isEqualTo(
             new OfflineLogReader.LogSummary(
-                StorageFixture.GROUP_ID, 4, 2, 0, 105, 110, log.snapshot()));
+                StorageFixture.GROUP_ID, 4, 2, 0, 105, 110, 1, log.snapshot()));
     List<Long> indexes = new ArrayList<>();
     reader.readEntries(
         StorageFixture.GROUP_ID, 99, (index, entry) -> indexes.add(index) && index < 102);

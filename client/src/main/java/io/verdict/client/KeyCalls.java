@@ -1,0 +1,135 @@
+package io.verdict.client;
+
+import io.verdict.client.AdminSession.Call;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.KeyAge;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.Shards;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol of the admin calls about idempotency keys. Confined to the event loop. */
+record KeyCalls(AdminSession session, Clock clock) {
+  static final String VERSION_ERROR =
+      "A key's creation time needs cluster version 2; upgrade every node first";
+
+  void resolveHandle(Call<FinalOutcome> call, KeyHandle handle) {
+    sendRequest(
+        call,
+        handle.key(),
+        requestId -> new ResolveKey(requestId, handle.key(), handle.logTimeMillis()),
+        response ->
+            convertStatus(
+                call, handle.key(), response, status -> call.complete(toOutcome(handle, status))));
+  }
+
+  void queryKey(Call<KeyStatus> call, String key, @Nullable Instant creationTime, boolean resolve) {
+    Consumer<Message> onResponse = response -> convertStatus(call, key, response, call::complete);
+    if (creationTime == null) {
+      sendRequest(
+          call,
+          key,
+          requestId ->
+              resolve
+                  ? new ResolveKey(requestId, key, ResolveKey.NO_HANDLE)
+                  : new LookupKey(requestId, key),
+          onResponse);
+      return;
+    }
+    call.runWithMetadata(
+        () -> {
+          if (!isUpgraded()) {
+            throw new VerdictException(ErrorCode.INVALID_REQUEST, VERSION_ERROR);
+          }
+          long ageMillis = KeyAge.computeAgeMillis(creationTime, clock);
+          sendRequest(
+              call,
+              key,
+              requestId -> new QueryDatedKey(requestId, key, ageMillis, resolve),
+              onResponse);
+        });
+  }
+
+  /**
+   * Adds the coverage, which takes a second request only for a negative answer that has a limit.
+   */
+  private void convertStatus(
+      Call<?> call, String key, Message response, Consumer<KeyStatus> callback) {
+    var status = (CoordinatorMessage.KeyStatus) response;
+    Consumer<KeyCoverage> onCoverage =
+        coverage ->
+            callback.accept(
+                new KeyStatus(
+                    key,
+                    status.state(),
+                    session.toHandle(status.winner()),
+                    getShard(key),
+                    status.logIndex(),
+                    Duration.ofMillis(status.retentionMillis()),
+                    coverage));
+    if (status.state() == KeyState.COMMITTED || status.retentionMillis() == Long.MAX_VALUE) {
+      onCoverage.accept(KeyCoverage.COMPLETE);
+    } else {
+      call.runWithMetadata(() -> requestCoverage(call, key, status.retentionMillis(), onCoverage));
+    }
+  }
+
+  private void requestCoverage(
+      Call<?> call, String key, long retentionMillis, Consumer<KeyCoverage> callback) {
+    if (!isUpgraded()) {
+      callback.accept(KeyCoverage.fromAge(clock, retentionMillis, List.of()));
+      return;
+    }
+    sendRequest(
+        call,
+        key,
+        requestId -> new GetKeyCoverage(requestId, getShard(key)),
+        response -> {
+          var report = (KeyCoverageReport) response;
+          callback.accept(
+              KeyCoverage.fromAge(clock, report.horizonAgeMillis(), report.lostIntervals()));
+        });
+  }
+
+  private void sendRequest(
+      Call<?> call, String key, LongFunction<Message> createRequest, Consumer<Message> onResponse) {
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(getShard(key)),
+        NodeIdentity.NO_NODE,
+        createRequest.apply(requestId),
+        onResponse);
+  }
+
+  private int getShard(String key) {
+    return Shards.getKeyShard(key, session.getDescription().shardCount());
+  }
+
+  private boolean isUpgraded() {
+    return session.cluster.getMetadata().getClusterVersion() >= Versions.V2;
+  }
+
+  private static FinalOutcome toOutcome(KeyHandle handle, KeyStatus status) {
+    return status.state() == KeyState.CLOSED
+        ? status.coverage().createClosedOutcome(handle)
+        : new Committed(Objects.requireNonNull(status.winner()), false, 0, List.of());
+  }
+}

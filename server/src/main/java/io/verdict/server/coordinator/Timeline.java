@@ -1,0 +1,124 @@
+package io.verdict.server.coordinator;
+
+import com.google.common.collect.Lists;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.LostInterval;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The losses of one shard's log, which restores and recoveries declare. It is replicated state.
+ *
+ * <p>At a loss, log time skips a random gap that is longer than any cluster runs. So a log time
+ * that lost entries reported, also after an earlier restore of the same backup, is never a time of
+ * this timeline. <em>Running time</em> is log time without the gaps.
+ */
+final class Timeline {
+  /** 35 years. */
+  private static final long MIN_GAP_MILLIS = 1L << 40;
+
+  /** At least 1,024 gaps fit below the ids of {@link OpenEndedTables}. */
+  private static final long MAX_GAP_MILLIS = 1L << 52;
+
+  private final List<Loss> losses;
+  private long wallClockMillis;
+
+  /**
+   * A declared loss.
+   *
+   * @param logIndex the entry that declared it, which holds no other record
+   * @param gapStartMillis the log time of the last entry that survived
+   */
+  record Loss(
+      long logIndex, long term, long gapStartMillis, long gapEndMillis, LostInterval interval) {}
+
+  /** The stored form; {@code wallClockMillis} is the last that a leader logged, or 0. */
+  record Image(long wallClockMillis, List<Loss> losses) {
+    static final Image EMPTY = new Image(0, List.of());
+  }
+
+  Timeline(Image image) {
+    wallClockMillis = image.wallClockMillis();
+    losses = new ArrayList<>(image.losses());
+  }
+
+  /** Returns the entry that declares a loss after the log time {@code lastLogTimeMillis}. */
+  static StateLogEntry createLossEntry(
+      long lastLogTimeMillis, StateRecord.DeclareLoss record, RandomGenerator random) {
+    long gapMillis = random.nextLong(MIN_GAP_MILLIS, MAX_GAP_MILLIS);
+    return new StateLogEntry(lastLogTimeMillis + gapMillis, 0, 0, List.of(record));
+  }
+
+  Image createImage() {
+    return new Image(wallClockMillis, List.copyOf(losses));
+  }
+
+  /** Returns false once the log holds a record of cluster version 2. */
+  boolean isEmpty() {
+    return wallClockMillis == 0 && losses.isEmpty();
+  }
+
+  void setWallClock(long millis) {
+    wallClockMillis = millis;
+  }
+
+  void addLoss(
+      long logIndex, StateRecord.DeclareLoss record, long gapStartMillis, long gapEndMillis) {
+    long endMillis = record.wallClockMillis();
+    LostInterval interval = new LostInterval(Math.min(wallClockMillis, endMillis), endMillis);
+    losses.add(new Loss(logIndex, record.term(), gapStartMillis, gapEndMillis, interval));
+    wallClockMillis = endMillis;
+  }
+
+  List<LostInterval> getLostIntervals() {
+    return losses.stream().map(Loss::interval).toList();
+  }
+
+  @Nullable Loss getLastLoss() {
+    return findLastLossBefore(Long.MAX_VALUE);
+  }
+
+  @Nullable Loss findLastLossBefore(long logIndex) {
+    return Lists.reverse(losses).stream()
+        .filter(loss -> loss.logIndex() < logIndex)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether {@code decision} is only the presumed abort with which a loss closed an epoch.
+   */
+  boolean isPresumedByLoss(Decision decision) {
+    return decision.abortReason() == AbortReason.FENCED
+        && losses.stream().anyMatch(loss -> loss.logIndex() == decision.logIndex());
+  }
+
+  boolean isInGap(long logTimeMillis) {
+    return losses.stream()
+        .anyMatch(
+            loss -> loss.gapStartMillis() < logTimeMillis && logTimeMillis < loss.gapEndMillis());
+  }
+
+  long toRunningTime(long logTimeMillis) {
+    long runningMillis = logTimeMillis;
+    for (Loss loss : losses) {
+      runningMillis -=
+          Math.max(0, Math.min(logTimeMillis, loss.gapEndMillis()) - loss.gapStartMillis());
+    }
+    return runningMillis;
+  }
+
+  /** Returns the log time that is {@code ageMillis} of running time earlier, and at least 0. */
+  long subtractAge(long logTimeMillis, long ageMillis) {
+    long resultMillis = Math.max(0, toRunningTime(logTimeMillis) - ageMillis);
+    for (Loss loss : losses) {
+      if (resultMillis > loss.gapStartMillis()) {
+        resultMillis += loss.gapEndMillis() - loss.gapStartMillis();
+      }
+    }
+    return resultMillis;
+  }
+}
