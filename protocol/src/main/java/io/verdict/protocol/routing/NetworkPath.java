@@ -36,6 +36,7 @@ final class NetworkPath {
   private long waitStartNanos = NEVER;
   private long responsiveSinceNanos = NEVER;
   private boolean isOverdue;
+  private boolean hasReceivedMessage;
 
   NetworkPath(Clock clock, TunnelTable tunnels, Connector connector) {
     this.clock = clock;
@@ -82,12 +83,11 @@ final class NetworkPath {
         : null;
   }
 
-  /** Counts any received bytes as a response. That is valid unless the node sends unasked. */
+  /** Counts any received message as a response. That is valid unless the node sends unasked. */
   void recordTraffic() {
-    for (Channel channel : channels) {
-      if (channel.connection.isOpen() && channel.connection.getLastReceiveNanos() > responseNanos) {
-        recordResponse();
-      }
+    if (hasReceivedMessage) {
+      hasReceivedMessage = false;
+      recordResponse();
     }
   }
 
@@ -158,12 +158,19 @@ final class NetworkPath {
 
     @Override
     public void onOpen(Connection opened) {
-      recordResponse();
-      handler.onOpen(opened);
+      handler.onOpen(opened); // It closes a connection to the wrong cluster.
+
+      if (opened instanceof Tunnel) {
+        recordResponse();
+      } else if (waitStartNanos != NEVER) {
+        // A faulty link may complete handshakes and then carry nothing.
+        opened.send(new Ping());
+      }
     }
 
     @Override
     public void onMessage(Connection source, Message message) {
+      hasReceivedMessage = true;
       if (message instanceof TunnelMessage tunnelMessage) {
         tunnels.handleMessage(source, tunnelMessage);
         return;

@@ -15,6 +15,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.RaftMessage.Vote;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.DeleteTopic;
 import io.verdict.protocol.metadata.AdminOperation.Rebalance;
@@ -24,6 +25,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
 import io.verdict.server.raft.Replica;
+import io.verdict.testkit.simulator.SimulatedNetwork.Interceptor;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -161,7 +163,12 @@ class ClusterClientTest {
     int leaderId = client.getLeaderId(SHARD_GROUP_ID);
     Replica leader = cluster.getReplica(leaderId, SHARD_GROUP_ID);
     long term = leader.getTerm();
-    // The followers are paused, so the leader cannot reconnect and they cannot campaign.
+    // The followers are paused, so the leader cannot reconnect, and their campaigns are dropped.
+    cluster
+        .simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) -> message instanceof Vote ? Interceptor.DROP : 0);
     List<Integer> followerIds =
         CONTROLLER_IDS.stream().filter(nodeId -> nodeId != leaderId).toList();
     followerIds.forEach(nodeId -> cluster.getNode(nodeId).process.pauseFor(ofMillis(300)));

@@ -38,6 +38,18 @@ class LinkRoutingTest {
   }
 
   @Test
+  void linkThatCompletesHandshakesButCarriesNoMessagesIsBypassed() {
+    Scenario scenario = Scenario.startCluster(3, 3, 3);
+    scenario.network.setInterceptor(
+        (source, target, message) ->
+            source.equals("node3") && target.equals("node1") ? Duration.ofHours(1).toNanos() : 0);
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(new CommitLoad(scenario).measureLatencies(Duration.ofSeconds(6)).getMaxMillis())
+        .isLessThan(100);
+  }
+
+  @Test
   void failedRelayIsReplaced() {
     Scenario scenario = Scenario.startCluster(5, 3, 3);
     CommitLoad load = new CommitLoad(scenario);
