@@ -49,10 +49,16 @@ final class EpochKeeper {
   }
 
   void openEpoch() {
+    requestSuccessor(
+        producerId == NONE ? CoordinatorMessage.OpenProducer.UNUSED_ID : producerId, epoch);
+  }
+
+  private void requestSuccessor(long previousProducerId, int previousEpoch) {
     long requestId = loop.getRandom().nextLong();
     int shard = selectHomeShard();
     CoordinatorMessage.OpenProducer message =
-        new CoordinatorMessage.OpenProducer(requestId, shard, transactionalId, producerId, epoch);
+        new CoordinatorMessage.OpenProducer(
+            requestId, shard, transactionalId, previousProducerId, previousEpoch);
     openRequests.addRequest(
         requestId, new RequestTable.Request<>(GroupIds.getShardGroupId(shard), message, shard));
   }
@@ -85,6 +91,15 @@ final class EpochKeeper {
       return;
     }
     openRequests.clearRequests();
+    if (producerId == NONE && response.error() == ErrorCode.PRODUCER_FENCED) {
+      // A new instance replaces whichever epoch exists while its open call is in progress.
+      if (response.namesLatestEpoch()) {
+        requestSuccessor(response.producerId(), response.epoch());
+      } else {
+        openEpoch();
+      }
+      return;
+    }
     if (response.error() == ErrorCode.NONE) {
       for (int shard = 0; shard < shardCount; shard++) {
         registry.resetLogTime(shard, response.logTimesMillis()[shard]);

@@ -32,5 +32,7 @@ public enum ErrorCode {
   EXPIRED,
   TIMED_OUT,
   /** A restore or a recovery may have lost the outcome. It may have been a commit. */
-  OUTCOME_LOST
+  OUTCOME_LOST,
+  /** The request would overwrite a change that may be later than its {@link RequestOrder}. */
+  CONFLICT
 }

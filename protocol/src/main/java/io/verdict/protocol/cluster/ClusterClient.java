@@ -2,6 +2,7 @@ package io.verdict.protocol.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
@@ -189,9 +190,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   public void sendAdminRequest(
       AdminOperation operation,
       boolean validateOnly,
+      @Nullable RequestOrder clientOrder,
       long timeoutNanos,
       Consumer<AdminResponse> callback) {
-    adminRequests.addRequest(operation, validateOnly, timeoutNanos, callback);
+    adminRequests.addRequest(operation, validateOnly, clientOrder, timeoutNanos, callback);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.verdict.protocol.cluster;
 
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -71,11 +72,25 @@ public interface ClusterView extends LinkRouter.Topology {
   /**
    * Sends {@code operation} to the metadata leader, and retries until it is answered. It is
    * performed at most once. When {@code callback} reports success, {@link #getMetadata} shows the
-   * effect, unless the timeout passed first. After TIMED_OUT the operation may still take effect.
+   * effect, unless the timeout passed first. After TIMED_OUT the operation may still take effect,
+   * but not once another client has changed the same resource.
+   */
+  default void sendAdminRequest(
+      AdminOperation operation,
+      boolean validateOnly,
+      long timeoutNanos,
+      Consumer<AdminResponse> callback) {
+    sendAdminRequest(operation, validateOnly, null, timeoutNanos, callback);
+  }
+
+  /**
+   * Sends {@code operation} for the caller itself, or with a {@code clientOrder} for a client that
+   * may have abandoned it. The error is then CONFLICT if it would overwrite a later change.
    */
   void sendAdminRequest(
       AdminOperation operation,
       boolean validateOnly,
+      @Nullable RequestOrder clientOrder,
       long timeoutNanos,
       Consumer<AdminResponse> callback);
 

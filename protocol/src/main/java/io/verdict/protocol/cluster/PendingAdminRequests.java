@@ -4,11 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,19 +28,23 @@ final class PendingAdminRequests implements ClusterView.Listener {
   private final EventLoop loop;
   private final ClusterClient cluster;
   private final Map<UUID, Request> requests = new LinkedHashMap<>();
+  private final long sessionId;
+  private long nextSequence;
   private boolean closed;
 
   PendingAdminRequests(EventLoop loop, ClusterClient cluster) {
     this.loop = loop;
     this.cluster = cluster;
+    sessionId = loop.getRandom().nextLong();
   }
 
   void addRequest(
       AdminOperation operation,
       boolean validateOnly,
+      @Nullable RequestOrder clientOrder,
       long timeoutNanos,
       Consumer<AdminResponse> callback) {
-    Request request = new Request(operation, validateOnly, timeoutNanos, callback);
+    Request request = new Request(operation, validateOnly, clientOrder, timeoutNanos, callback);
     requests.put(request.requestId, request);
     if (closed) {
       loop.execute(request::failAsClosed);
@@ -57,10 +65,8 @@ final class PendingAdminRequests implements ClusterView.Listener {
     }
     switch (response.error()) {
       case NOT_LEADER, NO_QUORUM, OVERLOADED -> request.lastRefusal = response.detail();
-      default -> {
-        request.response = response;
-        request.completeIfVisible();
-      }
+      case CONFLICT -> request.handleConflict(response);
+      default -> request.handleResult(response);
     }
   }
 
@@ -83,6 +89,13 @@ final class PendingAdminRequests implements ClusterView.Listener {
   }
 
   @Override
+  public void onConnectionOpen(int nodeId) {
+    if (nodeId == cluster.getLeaderId(GroupIds.METADATA)) {
+      onRouteChange(GroupIds.METADATA);
+    }
+  }
+
+  @Override
   public void onMetadataChange(int[] changedGroupIds) {
     List.copyOf(requests.values()).forEach(Request::completeIfVisible);
   }
@@ -94,6 +107,8 @@ final class PendingAdminRequests implements ClusterView.Listener {
     final boolean validateOnly;
     final long timeoutNanos;
     final Consumer<AdminResponse> callback;
+    final boolean isDelegated;
+    RequestOrder order;
     long lastSendNanos;
     @Nullable String lastRefusal;
     @Nullable AdminResponse response;
@@ -101,22 +116,48 @@ final class PendingAdminRequests implements ClusterView.Listener {
     Request(
         AdminOperation operation,
         boolean validateOnly,
+        @Nullable RequestOrder clientOrder,
         long timeoutNanos,
         Consumer<AdminResponse> callback) {
       this.operation = operation;
       this.validateOnly = validateOnly;
       this.timeoutNanos = timeoutNanos;
       this.callback = callback;
+      isDelegated = clientOrder != null;
+      order =
+          clientOrder != null
+              ? clientOrder
+              : new RequestOrder(cluster.getMetadata().getVersion(), sessionId, nextSequence++);
     }
 
     void sendRequest() {
       lastSendNanos = loop.getMonotonicNanos();
       long remainingMillis = NANOSECONDS.toMillis(timeoutNanos - (lastSendNanos - startNanos));
-      if (response == null && remainingMillis > 0) {
+      Connection leader =
+          cluster.getConnection(cluster.getLeaderId(GroupIds.METADATA), GroupIds.METADATA);
+      if (response == null && remainingMillis > 0 && leader != null && leader.isOpen()) {
         int timeoutMillis = (int) Math.min(remainingMillis, Integer.MAX_VALUE);
-        cluster.sendToLeader(
-            GroupIds.METADATA, new AdminRequest(requestId, operation, validateOnly, timeoutMillis));
+        AdminRequest request = new AdminRequest(requestId, operation, validateOnly, timeoutMillis);
+        leader.send(
+            leader.supportsVersion(Versions.V2)
+                ? new OrderedAdminRequest(request, order)
+                : request);
       }
+    }
+
+    /** A caller that still waits is concurrent with the conflicting change, and may follow it. */
+    void handleConflict(AdminResponse conflict) {
+      if (isDelegated) {
+        handleResult(conflict);
+      } else if (conflict.metadataVersion() > order.baseVersion()) {
+        order = order.withBaseVersion(conflict.metadataVersion());
+        sendRequest();
+      }
+    }
+
+    void handleResult(AdminResponse result) {
+      response = result;
+      completeIfVisible();
     }
 
     void checkTimeout() {

@@ -1,6 +1,7 @@
 package io.verdict.protocol.message;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -75,6 +76,11 @@ public sealed interface ControllerMessage extends Message {
   @Tag(8)
   record AdminRequest(
       UUID requestId, AdminOperation operation, boolean validateOnly, int timeoutMillis)
+      implements ControllerMessage {}
+
+  /** An {@link AdminRequest} that fails with CONFLICT instead of undoing a later operation. */
+  @Tag(40)
+  record OrderedAdminRequest(AdminRequest request, RequestOrder order)
       implements ControllerMessage {}
 
   /**

@@ -25,9 +25,10 @@ public sealed interface CoordinatorMessage extends Message {
    * shardCount}.
    *
    * @param requestId random per open, and the same in its retries
-   * @param previousProducerId with {@code previousEpoch}, the compare-and-set condition of a
-   *     producer that was fenced and reopens; otherwise -1. PRODUCER_FENCED in response means that
-   *     another instance replaced it; success means that its epoch was merely closed
+   * @param previousProducerId with {@code previousEpoch}, the epoch that must be the latest of
+   *     {@code transactionalId}, or else the response is PRODUCER_FENCED. So a delayed request
+   *     fences no later instance. A new instance begins with {@link OpenProducer#UNUSED_ID}.
+   *     Clients of version 1 send -1, which is no condition
    * @param delegatingPrincipal the client for which a node opens the producer; ignored from clients
    */
   @Tag(1)
@@ -39,6 +40,9 @@ public sealed interface CoordinatorMessage extends Message {
       int previousEpoch,
       @Nullable String delegatingPrincipal)
       implements CoordinatorMessage {
+    /** Requires that the transactional id has no epoch; a refusal names its latest one. */
+    public static final long UNUSED_ID = -2;
+
     public OpenProducer(
         long requestId,
         int shard,
@@ -58,7 +62,12 @@ public sealed interface CoordinatorMessage extends Message {
   @Tag(2)
   record OpenProducerResponse(
       long requestId, ErrorCode error, long producerId, int epoch, long[] logTimesMillis)
-      implements CoordinatorMessage {}
+      implements CoordinatorMessage {
+    /** Returns whether this refuses {@link OpenProducer#UNUSED_ID} with the epoch to replace. */
+    public boolean namesLatestEpoch() {
+      return error == ErrorCode.PRODUCER_FENCED && producerId >= 0;
+    }
+  }
 
   /** Commits a transaction whose writes are all acknowledged, unless it is already decided. */
   @Tag(3)

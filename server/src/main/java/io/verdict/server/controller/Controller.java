@@ -3,11 +3,13 @@ package io.verdict.server.controller;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.ControllerMessage.BrokerReachability;
+import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
@@ -91,7 +93,12 @@ public final class Controller {
     dispatcher.register(Poll.class, publisher::onPoll);
     dispatcher.register(BrokerHeartbeat.class, liveness::onHeartbeat);
     dispatcher.register(ServiceReport.class, impairments::onReport);
-    dispatcher.register(AdminRequest.class, this::onAdminRequest);
+    dispatcher.register(
+        AdminRequest.class,
+        (connection, request) -> onAdminRequest(connection, request, RequestOrder.UNCONDITIONAL));
+    dispatcher.register(
+        OrderedAdminRequest.class,
+        (connection, ordered) -> onAdminRequest(connection, ordered.request(), ordered.order()));
     dispatcher.register(
         PartitionReports.class,
         (connection, message) -> {
@@ -114,9 +121,9 @@ public final class Controller {
         });
   }
 
-  private void onAdminRequest(Connection connection, AdminRequest request) {
+  private void onAdminRequest(Connection connection, AdminRequest request, RequestOrder order) {
     if (leader != null) {
-      leader.onAdminRequest(connection, request);
+      leader.onAdminRequest(connection, request, order);
     } else {
       connection.send(MetadataLeader.createNotLeaderResponse(request));
     }

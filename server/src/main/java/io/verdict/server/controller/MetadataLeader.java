@@ -3,6 +3,7 @@ package io.verdict.server.controller;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
@@ -45,7 +46,8 @@ final class MetadataLeader {
   /** After this many reports in a row from a controller that hears more brokers, it takes over. */
   private static final int HANDOVER_REPORT_COUNT = 5;
 
-  private record QueuedRequest(Connection connection, AdminRequest request, long deadlineNanos) {}
+  private record QueuedRequest(
+      Connection connection, AdminRequest request, RequestOrder order, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final Replica replica;
@@ -55,6 +57,7 @@ final class MetadataLeader {
   private final LeaderSelector leaderSelector;
   private final ReassignmentPlanner reassignmentPlanner;
   private final AdminValidator adminValidator;
+  private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
   private final Map<UUID, QueuedRequest> queue = new LinkedHashMap<>();
   private final Int2IntCounterMap betterReachabilityCounts = new Int2IntCounterMap(0);
@@ -87,6 +90,7 @@ final class MetadataLeader {
     partitionStates = new PartitionStates(loop, image);
     leaderSelector = new LeaderSelector(loop, image, liveness, partitionStates, config, timing);
     reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
+    conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator = new AdminValidator(image, loop.getRandom());
     requestLeaderScan();
   }
@@ -99,9 +103,9 @@ final class MetadataLeader {
         0);
   }
 
-  void onAdminRequest(Connection connection, AdminRequest request) {
+  void onAdminRequest(Connection connection, AdminRequest request, RequestOrder order) {
     long deadlineNanos = loop.getMonotonicNanos() + MILLISECONDS.toNanos(request.timeoutMillis());
-    QueuedRequest queued = new QueuedRequest(connection, request, deadlineNanos);
+    QueuedRequest queued = new QueuedRequest(connection, request, order, deadlineNanos);
     if (OPERATION_CODEC.encode(request.operation()).length > MAX_OPERATION_BYTES) {
       sendResponse(
           queued,
@@ -284,7 +288,10 @@ final class MetadataLeader {
       return;
     }
     ErrorCode appendError = replica.getAppendError();
-    if (request.validateOnly()) {
+    if (conflicts.hasConflict(request.operation(), queued.order)) {
+      respondIfStillLeader(
+          queued, ErrorCode.CONFLICT, "Another request changed the same resource meanwhile");
+    } else if (request.validateOnly()) {
       respondIfStillLeader(queued, ErrorCode.NONE, "");
     } else if (appendError != ErrorCode.NONE) {
       respondIfStillLeader(
@@ -306,6 +313,9 @@ final class MetadataLeader {
           replica.appendEntry(
               MetadataRecord.CODEC.encode(
                   new MetadataRecord.Entry(requestId, new MetadataDelta(changes))));
+      if (queued != null) {
+        conflicts.recordOperation(queued.request.operation(), pendingIndex, queued.order);
+      }
     }
   }
 

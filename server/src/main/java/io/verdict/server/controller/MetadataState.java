@@ -14,6 +14,13 @@ final class MetadataState {
   private final MetadataImage image = new MetadataImage();
   private final Set<UUID> recentRequestIds = new LinkedHashSet<>();
 
+  private long lastRequestVersion;
+
+  /** Returns a version after which no admin request has been performed. */
+  long getLastRequestVersion() {
+    return lastRequestVersion;
+  }
+
   MetadataImage getImage() {
     return image;
   }
@@ -26,6 +33,7 @@ final class MetadataState {
     image.applyDelta(index, entry.delta());
     if (entry.requestId() != null) {
       recentRequestIds.add(entry.requestId());
+      lastRequestVersion = index;
     }
     if (recentRequestIds.size() > RECENT_REQUEST_COUNT) {
       recentRequestIds.remove(recentRequestIds.iterator().next());
@@ -44,6 +52,7 @@ final class MetadataState {
             ? new MetadataRecord.State(0, List.of(), new MetadataImage().createSnapshot())
             : (MetadataRecord.State) MetadataRecord.CODEC.decode(bytes);
     image.applySnapshot(state.version(), state.snapshot());
+    lastRequestVersion = state.version();
     recentRequestIds.clear();
     recentRequestIds.addAll(state.recentRequestIds());
   }

@@ -171,8 +171,8 @@ public final class Coordinator {
   private void handleInquiry(Connection connection, InquireOutcome message) {
     TransactionId id = message.transactionId();
     routeForwardable(message, TransactionRequest.fromMessage(connection, message));
-    RefreshProducer refresh = new RefreshProducer(id.shard(), id.producerId(), id.epoch());
-    runIfLeader(id.shard(), leader -> leader.evictor().refreshProducer(refresh));
+
+    runIfLeader(id.shard(), leader -> leader.evictor().recordInquiry(id));
   }
 
   private void routeForwardable(Forwardable message, TransactionRequest request) {

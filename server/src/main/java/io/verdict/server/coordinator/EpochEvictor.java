@@ -10,12 +10,15 @@ import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a shard's heap bounded by closing epochs, which moves them to the store: those that are
  * idle on every shard, and the largest ones if outcomes use too much memory. Closing an epoch is
  * always safe; a live producer reopens.
+ *
+ * <p>Near the limit of open epochs the idle timeout shrinks, so that single-use transactional ids
+ * make room for new ones. That spares the epochs whose producer or open transaction this leader has
+ * heard of.
  */
 final class EpochEvictor {
   private static final long SCAN_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -33,6 +40,17 @@ final class EpochEvictor {
   /** A refresh is logged only after this fraction of the idle timeout. */
   private static final int RENEWALS_PER_TIMEOUT = 4;
 
+  /** The occupancy from which the idle timeout falls geometrically to its minimum at the limit. */
+  private static final double PRESSURE_OCCUPANCY = 0.8;
+
+  private static final long MIN_IDLE_TIMEOUT_MILLIS = 5_000;
+
+  /** Within this time the partitions of every open transaction have asked a new leader about it. */
+  private static final long DISCOVERY_NANOS = SECONDS.toNanos(10);
+
+  /** Two refresh intervals of a native producer. */
+  private static final long REFRESH_LIFETIME_MILLIS = 120_000;
+
   private final ShardState state;
   private final LeaderLog log;
   private final ClusterView cluster;
@@ -40,6 +58,12 @@ final class EpochEvictor {
   private final long idleTimeoutMillis;
   private final LongHashSet renewingProducerIds = new LongHashSet();
   private @Nullable IdleQuery query;
+  private final Map<Long, TransactionId> inquiredTransactions = new HashMap<>();
+  private final Map<Long, Long> refreshMillisByProducerId = new HashMap<>();
+  private final int maxOpenProducers;
+  private final long termStartNanos;
+  private long lastVacancyNanos;
+  private long reducedIdleTimeoutMillis = Long.MAX_VALUE;
   private long nextScanNanos;
 
   /** Locally idle epochs, those of them that no shard has seen in use, and the shards to answer. */
@@ -59,27 +83,65 @@ final class EpochEvictor {
     this.log = log;
     this.cluster = cluster;
     this.loop = loop;
+    this.maxOpenProducers = config.maxOpenProducers();
+    this.termStartNanos = loop.getActiveNanos();
+    this.lastVacancyNanos = termStartNanos;
     this.idleTimeoutMillis = config.producerIdleTimeout().toMillis();
   }
 
   void onTick() {
     if (loop.getMonotonicNanos() >= nextScanNanos && log.getResolutionError() == ErrorCode.NONE) {
       nextScanNanos = loop.getMonotonicNanos() + SCAN_INTERVAL_NANOS;
+      inquiredTransactions.values().removeIf(id -> !isUndecided(id));
+      refreshMillisByProducerId
+          .values()
+          .removeIf(millis -> state.getLogTimeMillis() - millis > REFRESH_LIFETIME_MILLIS);
       closeLargestEpochs();
       startIdleQuery();
+    }
+    if (state.getOpenEpochs().size() < maxOpenProducers) {
+      lastVacancyNanos = loop.getActiveNanos();
+    }
+  }
+
+  /**
+   * Returns NONE if another epoch fits, and a retriable error while evictions may still make room.
+   */
+  ErrorCode getCapacityError() {
+    if (state.getOpenEpochs().size() < maxOpenProducers) {
+      return ErrorCode.NONE;
+    }
+    return loop.getActiveNanos() - lastVacancyNanos < 2 * DISCOVERY_NANOS
+        ? ErrorCode.OVERLOADED
+        : ErrorCode.LIMIT_EXCEEDED;
+  }
+
+  /** Keeps the epoch of an open transaction, which may have no producer attached. */
+  void recordInquiry(TransactionId id) {
+    if (isUndecided(id)) {
+      inquiredTransactions.put(id.producerId(), id);
+      renewIfDue(id.producerId(), id.epoch());
     }
   }
 
   void refreshProducer(RefreshProducer message) {
-    ProducerEpoch epoch = state.getOpenEpoch(message.producerId(), message.epoch());
+    if (state.getOpenEpoch(message.producerId(), message.epoch()) != null) {
+      refreshMillisByProducerId.put(message.producerId(), state.getLogTimeMillis());
+      renewIfDue(message.producerId(), message.epoch());
+    }
+  }
+
+  private void renewIfDue(long producerId, int epochNumber) {
+    ProducerEpoch epoch = state.getOpenEpoch(producerId, epochNumber);
     if (epoch != null
-        && state.isHomeShard(message.producerId())
+        && state.isHomeShard(producerId)
         && getIdleMillis(epoch) >= idleTimeoutMillis / RENEWALS_PER_TIMEOUT) {
-      renewProducer(message.producerId());
+      renewProducer(producerId);
     }
   }
 
   void findIdleProducers(Connection connection, FindIdleProducers message) {
+    updateReducedIdleTimeout();
     long[] idleProducerIds =
         Arrays.stream(message.producerIds())
             .filter(
@@ -102,6 +164,7 @@ final class EpochEvictor {
 
   /** Replaces any query in progress, whose messages may have been lost. */
   private void startIdleQuery() {
+    updateReducedIdleTimeout();
     query = null;
     List<ProducerEpoch> candidates = new ArrayList<>();
     for (ProducerEpoch epoch : state.getOpenEpochs()) {
@@ -137,6 +200,7 @@ final class EpochEvictor {
     query = null;
     for (ProducerEpoch epoch : answered.candidates()) {
       if (answered.idleProducerIds().contains(epoch.getProducerId()) && isIdle(epoch)) {
+        lastVacancyNanos = loop.getActiveNanos();
         log.closeEpoch(epoch);
       } else {
         renewProducer(epoch.getProducerId());
@@ -169,7 +233,31 @@ final class EpochEvictor {
   }
 
   private boolean isIdle(ProducerEpoch epoch) {
-    return getIdleMillis(epoch) >= idleTimeoutMillis;
+    long idleMillis = getIdleMillis(epoch);
+    return idleMillis >= idleTimeoutMillis
+        || (idleMillis >= reducedIdleTimeoutMillis
+            && !inquiredTransactions.containsKey(epoch.getProducerId())
+            && !refreshMillisByProducerId.containsKey(epoch.getProducerId()));
+  }
+
+  private void updateReducedIdleTimeout() {
+    double occupancy = Math.min(1, (double) state.getOpenEpochs().size() / maxOpenProducers);
+    double pressure =
+        loop.getActiveNanos() - termStartNanos < DISCOVERY_NANOS
+            ? 0
+            : Math.max(0, (occupancy - PRESSURE_OCCUPANCY) / (1 - PRESSURE_OCCUPANCY));
+    reducedIdleTimeoutMillis =
+        (long)
+            (idleTimeoutMillis
+                * StrictMath.pow((double) MIN_IDLE_TIMEOUT_MILLIS / idleTimeoutMillis, pressure));
+  }
+
+  private boolean isUndecided(TransactionId id) {
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    return epoch != null
+        && id.sequence() >= 0
+        && epoch.getHeapDecision(id.sequence()) == null
+        && !epoch.isStored(id.sequence());
   }
 
   private long getIdleMillis(ProducerEpoch epoch) {

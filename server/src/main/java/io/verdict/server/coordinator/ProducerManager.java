@@ -25,6 +25,7 @@ final class ProducerManager {
   private final ShardStore store;
   private final LeaderLog log;
   private final EpochPropagator propagator;
+  private final EpochEvictor evictor;
   private final EpochAllocator allocator;
   private final CoordinatorConfig config;
 
@@ -50,12 +51,14 @@ final class ProducerManager {
       ShardStore store,
       LeaderLog log,
       EpochPropagator propagator,
+      EpochEvictor evictor,
       EpochAllocator allocator,
       CoordinatorConfig config) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.propagator = propagator;
+    this.evictor = evictor;
     this.config = config;
     this.allocator = allocator;
   }
@@ -115,7 +118,20 @@ final class ProducerManager {
     EpochId latest = stored.latest();
     if (issued != null) {
       // A delayed duplicate must not get a second epoch, which would fence a later opener.
-      completeAfterPropagation(request, issued);
+      // If the epoch was only closed as idle since, its owner needs it in order to reopen.
+      boolean isIdle = issued.equals(latest) && state.getOpenEpoch(issued.producerId()) == null;
+      completeAfterPropagation(request, issued, isIdle);
+      return;
+    }
+    if (latest != null && message.previousProducerId() == OpenProducer.UNUSED_ID) {
+      OpenProducerResponse refusal =
+          new OpenProducerResponse(
+              message.requestId(),
+              ErrorCode.PRODUCER_FENCED,
+              latest.producerId(),
+              latest.epoch(),
+              new long[0]);
+      log.confirmLeadership(() -> completeOpen(request, refusal));
       return;
     }
     ErrorCode error = getOpenError(message, latest);
@@ -148,7 +164,7 @@ final class ProducerManager {
             next.producerId(),
             next.epoch(),
             principal));
-    log.runAfterCommit(() -> completeAfterPropagation(request, next));
+    log.runAfterCommit(() -> completeAfterPropagation(request, next, /* isIdle= */ false));
   }
 
   private ErrorCode getOpenError(OpenProducer message, @Nullable EpochId latest) {
@@ -159,19 +175,18 @@ final class ProducerManager {
       return ErrorCode.PRODUCER_FENCED;
     }
     boolean addsProducer = latest == null || state.getOpenEpoch(latest.producerId()) == null;
-    if ((addsProducer && state.getOpenEpochs().size() >= config.maxOpenProducers())
-        || (latest != null && latest.epoch() == Integer.MAX_VALUE)) {
+    if (latest != null && latest.epoch() == Integer.MAX_VALUE) {
       return ErrorCode.LIMIT_EXCEEDED;
     }
-    return ErrorCode.NONE;
+    return addsProducer ? evictor.getCapacityError() : ErrorCode.NONE;
   }
 
-  private void completeAfterPropagation(OpenRequest request, EpochId id) {
+  private void completeAfterPropagation(OpenRequest request, EpochId id, boolean isIdle) {
     propagator.runAfterPropagation(
         () ->
             completeOpen(
                 request,
-                state.getOpenEpoch(id.producerId(), id.epoch()) == null
+                !isIdle && state.getOpenEpoch(id.producerId(), id.epoch()) == null
                     ? createRefusal(request.message(), ErrorCode.PRODUCER_FENCED)
                     : new OpenProducerResponse(
                         request.message().requestId(),

@@ -27,6 +27,7 @@ record ShardLeader(
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     TransactionManager transactions =
         new TransactionManager(state, store, log, keys, brokers, context, config);
+    EpochEvictor evictor = new EpochEvictor(state, log, context.cluster(), context.loop(), config);
     return new ShardLeader(
         log,
         transactions,
@@ -36,11 +37,12 @@ record ShardLeader(
             store,
             log,
             propagator,
+            evictor,
             new EpochAllocator(
                 state, log, context.cluster().getMetadata(), context.loop().getRandom()),
             config),
         propagator,
-        new EpochEvictor(state, log, context.cluster(), context.loop(), config),
+        evictor,
         new ProducerDirectory(state, store, log, transactions),
         new DecisionReader(state, store, log));
   }

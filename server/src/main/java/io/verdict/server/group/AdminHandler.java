@@ -188,13 +188,13 @@ final class AdminHandler {
               request.sendResponse(response);
             });
     for (String name : names) {
-      loop.callCoordinator(
+      loop.changeOffsets(
+          request,
+          /* isRetried= */ false,
           validator.checkGroup(Operation.DELETE, name),
           name,
           collector.addPart(error -> createDeletionError(name, error.error())),
-          (coordinator, result) ->
-              coordinator.executeWrite(
-                  groups -> groups.deleteGroups(client, List.of(name)), result));
+          groups -> groups.deleteGroups(client, List.of(name)));
     }
   }
 

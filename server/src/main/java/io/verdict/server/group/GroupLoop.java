@@ -1,6 +1,7 @@
 package io.verdict.server.group;
 
 import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
@@ -12,12 +13,16 @@ import io.verdict.server.broker.KeyedLog;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.WriteHandler;
 import io.verdict.server.kafka.KafkaLoop;
+import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.server.kafka.SendTimeBounds;
+import io.verdict.server.kafka.SendTimeBounds.Bound;
 import io.verdict.server.runtime.LoopContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +113,54 @@ final class GroupLoop {
           reply,
           (owner, ownerReply) -> owner.runOperation(groupId, ownerReply, operation));
     }
+  }
+
+  /**
+   * Runs an {@code operation} that changes offsets, unless they may have changed after {@code
+   * request} was sent.
+   *
+   * @param isRetried whether every client repeats this request after a retriable error
+   */
+  <T> void changeOffsets(
+      KafkaRequest request,
+      boolean isRetried,
+      Errors refusal,
+      String consumerGroupId,
+      Reply<T> reply,
+      PartitionCoordinator.WriteOperation<T> operation) {
+    BiConsumer<RequestOrder, Reply<T>> attempt =
+        (order, attemptReply) ->
+            callCoordinator(
+                refusal,
+                consumerGroupId,
+                attemptReply,
+                (coordinator, result) ->
+                    coordinator.executeWrite(
+                        groups ->
+                            coordinator
+                                .getConflicts()
+                                .admitRecords(operation.generateRecords(groups), order),
+                        result));
+    SendTimeBounds sendTime = request.getConnection().getSendTime();
+    // The coordinator's loop sets it.
+    AtomicBoolean hasConflict = new AtomicBoolean();
+    attempt.accept(
+        sendTime.getProvenOrder(Bound::monotonicNanos),
+        new Reply<>(
+            result -> {
+              if (hasConflict.get() && !isRetried) {
+                sendTime.handleConflict(
+                    Bound::monotonicNanos,
+                    order -> attempt.accept(order, reply),
+                    () -> reply.sendResult(result));
+              } else {
+                reply.sendResult(result);
+              }
+            },
+            error -> {
+              hasConflict.set(GroupConflicts.ConflictException.isCauseOf(error));
+              return reply.errorFactory().apply(error);
+            }));
   }
 
   /** As {@link #callCoordinator}, but a partition without records yields {@code emptyResult}. */

@@ -1,10 +1,14 @@
 package io.verdict.server.group;
 
+import com.google.common.base.Strings;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.server.kafka.SendTimeBounds.Bound;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -40,10 +44,12 @@ final class MembershipHandler {
   private final KafkaRequest request;
   private final ClientContext client;
   private final RequestValidator validator;
+  private final RequestOrder order;
 
   MembershipHandler(GroupLoop loop, KafkaRequest request) {
     this.loop = loop;
     this.request = request;
+    this.order = request.getConnection().getSendTime().getProvenOrder(Bound::monotonicNanos);
     this.client = ClientContext.fromRequest(request);
     this.validator = new RequestValidator(loop.getContext(), client.principalName());
   }
@@ -71,9 +77,12 @@ final class MembershipHandler {
         (coordinator, result) -> {
           if (coordinator.getJoinBudget().reserveMemory(data, request.getSizeBytes())) {
             coordinator.executeDeferred(
-                (groups, future) ->
-                    groups.classicGroupJoin(
-                        client, data, future, /* topologyCleanupHandled= */ true),
+                (groups, future) -> {
+                  admitMembers(
+                      coordinator, data.groupId(), Stream.ofNullable(data.groupInstanceId()));
+                  return groups.classicGroupJoin(
+                      client, data, future, /* topologyCleanupHandled= */ true);
+                },
                 result);
           } else {
             result.sendError(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -131,7 +140,17 @@ final class MembershipHandler {
         data.groupId(),
         reply,
         (coordinator, result) ->
-            coordinator.executeWrite(groups -> groups.classicGroupLeave(client, data), result));
+            coordinator.executeWrite(
+                groups -> {
+                  admitMembers(
+                      coordinator,
+                      data.groupId(),
+                      data.members().stream()
+                          .filter(member -> member.memberId().isEmpty())
+                          .map(MemberIdentity::groupInstanceId));
+                  return groups.classicGroupLeave(client, data);
+                },
+                result));
   }
 
   /** A missing group is reported for each member. */
@@ -182,6 +201,13 @@ final class MembershipHandler {
                   groups -> {
                     if (data.memberEpoch() == 0) {
                       checkConvertible(groups, data.groupId());
+                    }
+                    if (data.memberEpoch() <= 0) {
+                      admitMembers(
+                          coordinator,
+                          data.groupId(),
+                          Stream.of(
+                              Objects.requireNonNullElse(data.instanceId(), data.memberId())));
                     }
                     return groups.consumerGroupHeartbeat(client, data);
                   },
@@ -235,6 +261,19 @@ final class MembershipHandler {
 
   private static boolean isBlank(@Nullable String text) {
     return text != null && text.isBlank();
+  }
+
+  /** Orders the requests that replace or remove a member without naming its current epoch. */
+  private void admitMembers(
+      PartitionCoordinator coordinator, String consumerGroupId, Stream<String> names) {
+    coordinator
+        .getConflicts()
+        .admitChanges(
+            names
+                .filter(name -> !Strings.isNullOrEmpty(name))
+                .map(name -> new GroupConflicts.MemberKey(consumerGroupId, name))
+                .toList(),
+            order);
   }
 
   private <T> void callCoordinator(

@@ -60,12 +60,13 @@ final class OffsetHandler {
         new Reply<>(
             result -> request.sendResponse(response.merge(result).build().data()),
             error -> OffsetCommitRequest.getErrorResponse(data, error.error()));
-    loop.callCoordinator(
+    loop.changeOffsets(
+        request,
+        /* isRetried= */ data.generationIdOrMemberEpoch() >= 0,
         refusal,
         data.groupId(),
         reply,
-        (coordinator, result) ->
-            coordinator.executeWrite(groups -> groups.commitOffset(client, data), result));
+        groups -> groups.commitOffset(client, data));
   }
 
   private void removeInvalidPartitions(
@@ -196,11 +197,12 @@ final class OffsetHandler {
         new Reply<>(
             result -> request.sendResponse(response.merge(result).build().data()),
             error -> new OffsetDeleteResponseData().setErrorCode(error.error().code()));
-    loop.callCoordinator(
+    loop.changeOffsets(
+        request,
+        /* isRetried= */ false,
         refusal,
         data.groupId(),
         reply,
-        (coordinator, result) ->
-            coordinator.executeWrite(groups -> groups.deleteOffsets(client, data), result));
+        groups -> groups.deleteOffsets(client, data));
   }
 }

@@ -1,6 +1,7 @@
 package io.verdict.server.group;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedLog;
@@ -61,6 +62,7 @@ final class PartitionCoordinator {
   private final OffsetsClock clock;
   private final SessionTracker sessions;
   private final JoinBudget joinBudget;
+  private final GroupConflicts conflicts;
   private final CoordinatorTimers timers;
   private final PendingTransactions transactions;
   private final GroupCoordinatorShard groups;
@@ -90,6 +92,7 @@ final class PartitionCoordinator {
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
     this.joinBudget = new JoinBudget(context.loop());
+    this.conflicts = new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0);
     this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, clock, timers);
@@ -126,6 +129,10 @@ final class PartitionCoordinator {
         && !partition.isDeleted()
         && partition.isLeader()
         && partition.getLeaderEpoch() == leaderEpoch;
+  }
+
+  GroupConflicts getConflicts() {
+    return conflicts;
   }
 
   JoinBudget getJoinBudget() {
@@ -222,7 +229,13 @@ final class PartitionCoordinator {
           if (error != Errors.NONE) {
             reply.sendError(error);
           } else if (admitWrite(reply)) {
-            execute(operation, transactionId, timeoutMillis, reply);
+            execute(
+                state ->
+                    conflicts.admitRecords(
+                        operation.generateRecords(state), RequestOrder.UNCONDITIONAL),
+                transactionId,
+                timeoutMillis,
+                reply);
           }
         });
   }

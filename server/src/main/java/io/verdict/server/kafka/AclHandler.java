@@ -81,7 +81,7 @@ final class AclHandler {
           pending.addPart(
               error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       try {
-        sendOperation(new AdminOperation.CreateAcls(List.of(toAcl(binding))), callback);
+        sendOperation(request, new AdminOperation.CreateAcls(List.of(toAcl(binding))), callback);
       } catch (IllegalArgumentException invalid) {
         callback.accept(new ApiError(Errors.INVALID_REQUEST, invalid.getMessage()));
       }
@@ -102,6 +102,7 @@ final class AclHandler {
       for (AclBinding binding : findBindings(filter)) {
         if (deletedBindings.add(binding)) {
           sendOperation(
+              request,
               new AdminOperation.DeleteAcls(List.of(toAcl(binding))),
               pending.addPart(
                   error ->
@@ -112,9 +113,10 @@ final class AclHandler {
     pending.completePart();
   }
 
-  private void sendOperation(AdminOperation operation, Consumer<ApiError> callback) {
+  private void sendOperation(
+      KafkaRequest request, AdminOperation operation, Consumer<ApiError> callback) {
     AdminForwarder.sendOperation(
-        loop,
+        request,
         operation,
         /* validateOnly= */ false,
         AdminForwarder.DEFAULT_TIMEOUT_MILLIS,

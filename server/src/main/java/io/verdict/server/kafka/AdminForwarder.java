@@ -1,37 +1,141 @@
 package io.verdict.server.kafka;
 
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.kafka.SendTimeBounds.Bound;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.jspecify.annotations.Nullable;
 
-/** Sends admin operations to the metadata leader, and converts its answers to Kafka's errors. */
+/**
+ * Sends one request's admin operations to the metadata leader, unless they would undo a change that
+ * may be later than the request, and converts the answers to Kafka's errors.
+ */
 final class AdminForwarder {
   static final int DEFAULT_TIMEOUT_MILLIS = 25_000;
 
   private static final int MIN_TIMEOUT_MILLIS = 1_000;
+  private static final ApiError CONFLICT =
+      new ApiError(
+          Errors.NOT_CONTROLLER,
+          "The resource may have changed since this request was sent; repeat it");
 
-  private AdminForwarder() {}
+  private record Part(
+      AdminOperation operation,
+      boolean validateOnly,
+      long deadlineNanos,
+      Consumer<ApiError> callback) {}
 
+  private final KafkaConnection connection;
+  private final EventLoop loop;
+  private final List<Part> parts = new ArrayList<>();
+  private boolean hasConflict;
+
+  AdminForwarder(KafkaConnection connection) {
+    this.connection = connection;
+    this.loop = connection.loop.getEventLoop();
+  }
+
+  /** Adds an operation of {@code request}. All of them must be added in one loop iteration. */
   static void sendOperation(
-      KafkaLoop loop,
+      KafkaRequest request,
       AdminOperation operation,
       boolean validateOnly,
       int timeoutMillis,
       Consumer<ApiError> callback) {
     // The upper limit lets the error arrive before a client's default request timeout.
     int waitMillis = Math.max(MIN_TIMEOUT_MILLIS, Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS));
-    loop.getContext()
+    AdminForwarder forwarder = request.getAdminForwarder();
+    long deadlineNanos =
+        forwarder.loop.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    forwarder.addPart(new Part(operation, validateOnly, deadlineNanos, callback));
+  }
+
+  private void addPart(Part part) {
+    if (part.validateOnly()) {
+      performPart(part, RequestOrder.UNCONDITIONAL);
+      return;
+    }
+    if (parts.isEmpty()) {
+      RequestOrder order = connection.getSendTime().getProvenOrder(Bound::metadataVersion);
+      loop.runBeforeFlush(() -> performParts(order, this::handleConflict));
+    }
+    parts.add(part);
+  }
+
+  /** Checks all parts first, because a client that is refused repeats them all. */
+  private void performParts(RequestOrder order, Runnable onConflict) {
+    hasConflict = false;
+    PendingResponse checks =
+        new PendingResponse(
+            () -> {
+              if (connection.isClosed()) {
+                refuseParts();
+              } else if (hasConflict) {
+                onConflict.run();
+              } else {
+                parts.forEach(part -> performPart(part, order));
+              }
+            });
+    for (Part part : parts) {
+      sendPart(
+          part,
+          /* validateOnly= */ true,
+          order,
+          checks.addPart(response -> handleCheck(part, response)));
+    }
+    checks.completePart();
+  }
+
+  private void handleCheck(Part part, AdminResponse response) {
+    hasConflict |= response.error() == ErrorCode.CONFLICT;
+    if (response.error() == ErrorCode.TIMED_OUT) {
+      parts.remove(part);
+      part.callback().accept(convertResponse(part.operation(), response));
+    }
+  }
+
+  private void handleConflict() {
+    connection
+        .getSendTime()
+        .handleConflict(
+            Bound::metadataVersion,
+            order -> performParts(order, this::refuseParts),
+            this::refuseParts);
+  }
+
+  private void refuseParts() {
+    if (connection.isJavaClient()) {
+      // No error code makes it repeat every kind of request, but a disconnection does.
+      connection.close();
+    }
+    parts.forEach(part -> part.callback().accept(CONFLICT));
+  }
+
+  private void performPart(Part part, RequestOrder order) {
+    sendPart(
+        part,
+        part.validateOnly(),
+        order,
+        response -> part.callback().accept(convertResponse(part.operation(), response)));
+  }
+
+  private void sendPart(
+      Part part, boolean validateOnly, RequestOrder order, Consumer<AdminResponse> callback) {
+    long timeoutNanos = Math.max(0, part.deadlineNanos() - loop.getMonotonicNanos());
+    connection
+        .loop
+        .getContext()
         .cluster()
-        .sendAdminRequest(
-            operation,
-            validateOnly,
-            TimeUnit.MILLISECONDS.toNanos(waitMillis),
-            response -> callback.accept(convertResponse(operation, response)));
+        .sendAdminRequest(part.operation(), validateOnly, order, timeoutNanos, callback);
   }
 
   /** Returns null unless {@code topicName} is the topic that only the cluster may change. */
@@ -45,6 +149,7 @@ final class AdminForwarder {
     Errors error =
         switch (response.error()) {
           case NONE -> Errors.NONE;
+          case CONFLICT -> CONFLICT.error();
           case UNKNOWN_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
           case TOPIC_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
           case NOT_ENOUGH_BROKERS -> Errors.INVALID_REPLICATION_FACTOR;

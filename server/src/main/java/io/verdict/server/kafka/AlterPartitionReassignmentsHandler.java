@@ -14,12 +14,6 @@ import org.apache.kafka.common.requests.ApiError;
 /** Starts moving partitions to other brokers. */
 final class AlterPartitionReassignmentsHandler
     implements ApiHandler<AlterPartitionReassignmentsRequestData> {
-  private final KafkaLoop loop;
-
-  AlterPartitionReassignmentsHandler(KafkaLoop loop) {
-    this.loop = loop;
-  }
-
   @Override
   public void handleRequest(KafkaRequest request, AlterPartitionReassignmentsRequestData data) {
     AlterPartitionReassignmentsResponseData response =
@@ -33,6 +27,7 @@ final class AlterPartitionReassignmentsHandler
             new ReassignablePartitionResponse().setPartitionIndex(partition.partitionIndex());
         topicResult.partitions().add(result);
         reassignPartition(
+            request,
             topic.name(),
             partition,
             data.timeoutMs(),
@@ -45,6 +40,7 @@ final class AlterPartitionReassignmentsHandler
   }
 
   private void reassignPartition(
+      KafkaRequest request,
       String topicName,
       ReassignablePartition partition,
       int timeoutMillis,
@@ -58,7 +54,7 @@ final class AlterPartitionReassignmentsHandler
     }
     int[] nodeIds = partition.replicas().stream().mapToInt(Integer::intValue).toArray();
     AdminForwarder.sendOperation(
-        loop,
+        request,
         new AdminOperation.ReassignPartition(topicName, partition.partitionIndex(), nodeIds),
         /* validateOnly= */ false,
         timeoutMillis,

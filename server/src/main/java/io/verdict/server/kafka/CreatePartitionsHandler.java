@@ -10,12 +10,6 @@ import org.apache.kafka.common.requests.ApiError;
 
 /** Adds partitions to topics. */
 final class CreatePartitionsHandler implements ApiHandler<CreatePartitionsRequestData> {
-  private final KafkaLoop loop;
-
-  CreatePartitionsHandler(KafkaLoop loop) {
-    this.loop = loop;
-  }
-
   @Override
   public void handleRequest(KafkaRequest request, CreatePartitionsRequestData data) {
     CreatePartitionsResponseData response = new CreatePartitionsResponseData();
@@ -34,7 +28,7 @@ final class CreatePartitionsHandler implements ApiHandler<CreatePartitionsReques
         callback.accept(refusal);
       } else {
         AdminForwarder.sendOperation(
-            loop,
+            request,
             new AdminOperation.GrowTopic(topic.name(), topic.count()),
             data.validateOnly(),
             data.timeoutMs(),

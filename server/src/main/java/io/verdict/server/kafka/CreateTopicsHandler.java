@@ -44,7 +44,7 @@ final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequestData> {
         callback.accept(refusal);
       } else {
         AdminForwarder.sendOperation(
-            loop,
+            request,
             new AdminOperation.CreateTopic(
                 topic.name(), topic.numPartitions(), topic.replicationFactor(), configs),
             data.validateOnly(),

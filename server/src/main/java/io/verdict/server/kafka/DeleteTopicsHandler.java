@@ -10,12 +10,6 @@ import org.apache.kafka.common.requests.ApiError;
 
 /** Deletes topics by name. */
 final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequestData> {
-  private final KafkaLoop loop;
-
-  DeleteTopicsHandler(KafkaLoop loop) {
-    this.loop = loop;
-  }
-
   @Override
   public void handleRequest(KafkaRequest request, DeleteTopicsRequestData data) {
     DeleteTopicsResponseData response = new DeleteTopicsResponseData();
@@ -31,7 +25,7 @@ final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequestData> {
         callback.accept(refusal);
       } else {
         AdminForwarder.sendOperation(
-            loop,
+            request,
             new AdminOperation.DeleteTopic(name),
             /* validateOnly= */ false,
             data.timeoutMs(),

@@ -21,12 +21,6 @@ import org.apache.kafka.common.requests.ApiError;
 /** Sets and resets the settings of topics. */
 final class IncrementalAlterConfigsHandler
     implements ApiHandler<IncrementalAlterConfigsRequestData> {
-  private final KafkaLoop loop;
-
-  IncrementalAlterConfigsHandler(KafkaLoop loop) {
-    this.loop = loop;
-  }
-
   @Override
   public void handleRequest(KafkaRequest request, IncrementalAlterConfigsRequestData data) {
     IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
@@ -38,6 +32,7 @@ final class IncrementalAlterConfigsHandler
               .setResourceName(resource.resourceName());
       response.responses().add(result);
       alterResource(
+          request,
           resource,
           data.validateOnly(),
           pending.addPart(
@@ -47,7 +42,10 @@ final class IncrementalAlterConfigsHandler
   }
 
   private void alterResource(
-      AlterConfigsResource resource, boolean validateOnly, Consumer<ApiError> callback) {
+      KafkaRequest request,
+      AlterConfigsResource resource,
+      boolean validateOnly,
+      Consumer<ApiError> callback) {
     ApiError refusal =
         resource.resourceType() == ConfigResource.Type.TOPIC.id()
             ? AdminForwarder.refuseInternalTopic(resource.resourceName())
@@ -72,7 +70,7 @@ final class IncrementalAlterConfigsHandler
       callback.accept(refusal);
     } else {
       AdminForwarder.sendOperation(
-          loop,
+          request,
           new AdminOperation.ConfigureTopic(resource.resourceName(), configs, removedKeys),
           validateOnly,
           AdminForwarder.DEFAULT_TIMEOUT_MILLIS,

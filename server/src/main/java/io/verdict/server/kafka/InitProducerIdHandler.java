@@ -53,43 +53,77 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
                       loop.node.getMaxTransactionTimeoutMillis(),
                       KafkaProducerId.TIMEOUT_RULE));
       request.sendResponse(createResponse(Errors.INVALID_TRANSACTION_TIMEOUT, -1));
+    } else if (data.producerId() < 0) {
+      replaceLatestEpoch(request, transactionalId, timeoutSeconds);
     } else {
       openEpoch(
           loop,
           request,
           transactionalId,
-          data.producerId() < 0 ? null : KafkaProducerId.decodeId(data.producerId()),
+          KafkaProducerId.decodeId(data.producerId()),
           timeoutSeconds,
           (error, producerId) -> request.sendResponse(createResponse(error, producerId)));
     }
   }
 
-  /** Reports an error, or NONE and the Kafka producer id of the new epoch. */
+  private void replaceLatestEpoch(
+      KafkaRequest request, String transactionalId, int timeoutSeconds) {
+    ObservedEpochs observed = request.getConnection().observedEpochs;
+    loop.shards.openProducer(
+        transactionalId,
+        observed.removeEpoch(transactionalId),
+        /* isOwner= */ false,
+        request.getConnection().getPrincipal(),
+        response -> {
+          if (response != null && response.namesLatestEpoch()) {
+            observed.addEpoch(
+                transactionalId,
+                new KafkaProducerId(response.producerId(), response.epoch(), timeoutSeconds));
+          }
+          if (response != null && response.error() == ErrorCode.PRODUCER_FENCED) {
+            request.sendResponse(createResponse(Errors.CONCURRENT_TRANSACTIONS, -1));
+          } else {
+            reportEpoch(
+                response,
+                timeoutSeconds,
+                (error, producerId) -> request.sendResponse(createResponse(error, producerId)));
+          }
+        });
+  }
+
+  /** Opens the successor of the client's own epoch {@code previous}. */
   static void openEpoch(
       KafkaLoop loop,
       KafkaRequest request,
       String transactionalId,
-      @Nullable KafkaProducerId previous,
+      KafkaProducerId previous,
       int timeoutSeconds,
       BiConsumer<Errors, Long> callback) {
     loop.shards.openProducer(
         transactionalId,
         previous,
+        /* isOwner= */ true,
         request.getConnection().getPrincipal(),
-        response -> {
-          if (response == null || response.error() != ErrorCode.NONE) {
-            callback.accept(convertError(response), -1L);
-            return;
-          }
-          KafkaProducerId id =
-              new KafkaProducerId(response.producerId(), response.epoch(), timeoutSeconds);
-          if (id.isEncodable()) {
-            callback.accept(Errors.NONE, id.encodeId());
-          } else {
-            LOG.warn("{} exceeds Kafka's 63 bits; use another transactional.id", id);
-            callback.accept(Errors.POLICY_VIOLATION, -1L);
-          }
-        });
+        response -> reportEpoch(response, timeoutSeconds, callback));
+  }
+
+  /** Reports an error, or NONE and the Kafka producer id of the new epoch. */
+  private static void reportEpoch(
+      @Nullable OpenProducerResponse response,
+      int timeoutSeconds,
+      BiConsumer<Errors, Long> callback) {
+    if (response == null || response.error() != ErrorCode.NONE) {
+      callback.accept(convertError(response), -1L);
+      return;
+    }
+    KafkaProducerId id =
+        new KafkaProducerId(response.producerId(), response.epoch(), timeoutSeconds);
+    if (id.isEncodable()) {
+      callback.accept(Errors.NONE, id.encodeId());
+    } else {
+      LOG.warn("{} exceeds Kafka's 63 bits; use another transactional.id", id);
+      callback.accept(Errors.POLICY_VIOLATION, -1L);
+    }
   }
 
   private static Errors convertError(@Nullable OpenProducerResponse response) {

@@ -41,7 +41,9 @@ public final class KafkaConnection {
   private static final ThrottledLog REFUSALS = new ThrottledLog(KafkaConnection.class);
   private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
 
-  private final KafkaLoop loop;
+  final KafkaLoop loop;
+  final ObservedEpochs observedEpochs;
+  private final SendTimeBounds sendTime;
   private final KafkaTransport transport;
   private final MemoryBudget requestBudget;
   private final EventLoop.Timer idleTimer;
@@ -58,6 +60,8 @@ public final class KafkaConnection {
   KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
     this.loop = loop;
     this.transport = transport;
+    this.observedEpochs = new ObservedEpochs(loop.getEventLoop().getRandom());
+    this.sendTime = new SendTimeBounds(loop, this);
     this.requestBudget = new MemoryBudget(MAX_PIPELINED_BYTES, loop.node.requestBudget);
     this.idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
   }
@@ -96,6 +100,18 @@ public final class KafkaConnection {
     return loop.node;
   }
 
+  public SendTimeBounds getSendTime() {
+    return sendTime;
+  }
+
+  boolean isIdle() {
+    return queuedFrames.isEmpty() && activeRequests.isEmpty();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
   public String getClientHost() {
     return transport.getClientHost();
   }
@@ -104,6 +120,7 @@ public final class KafkaConnection {
   public void receiveRequest(ByteBuffer frame) {
     if (!isClosed) {
       requestBudget.reserveBytes(frame.remaining());
+      sendTime.recordArrival();
       queuedFrames.add(frame);
       processRequests();
     }
@@ -221,6 +238,7 @@ public final class KafkaConnection {
       RequestReader reader = new RequestReader(frame);
       request = new KafkaRequest(this, reader.readHeader(), sizeBytes);
       activeRequests.add(request);
+      sendTime.recordStart();
       dispatchRequest(request, reader);
     } catch (InvariantViolation e) {
       throw e;
@@ -272,6 +290,7 @@ public final class KafkaConnection {
       ByteBuffer response = request.getResponse();
       if (response != null && !isClosed) {
         transport.sendResponse(response);
+        sendTime.recordResponse();
       }
     }
   }

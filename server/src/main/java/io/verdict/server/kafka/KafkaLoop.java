@@ -25,6 +25,7 @@ public final class KafkaLoop {
   final KafkaNode node;
   final PartitionWatcher watcher;
   final ShardClient shards;
+  final PauseDetector pauses;
   final BrokerFailureNotifier failureNotifier;
 
   private final LoopContext context;
@@ -47,6 +48,7 @@ public final class KafkaLoop {
     }
     this.watcher = new PartitionWatcher(this);
     this.shards = new ShardClient(context);
+    this.pauses = new PauseDetector(context);
     this.failureNotifier = new BrokerFailureNotifier(context);
   }
 

@@ -83,14 +83,14 @@ public final class KafkaNode {
 
   private static void registerAdminHandlers(KafkaLoop loop) {
     loop.registerHandler(ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(loop));
-    loop.registerHandler(ApiKeys.DELETE_TOPICS, 1, 5, new DeleteTopicsHandler(loop));
-    loop.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, new CreatePartitionsHandler(loop));
+    loop.registerHandler(ApiKeys.DELETE_TOPICS, 1, 5, new DeleteTopicsHandler());
+    loop.registerHandler(ApiKeys.CREATE_PARTITIONS, 0, 3, new CreatePartitionsHandler());
     loop.registerHandler(ApiKeys.DESCRIBE_CONFIGS, 1, 4, new DescribeConfigsHandler(loop));
     loop.registerHandler(
-        ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, new IncrementalAlterConfigsHandler(loop));
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, new IncrementalAlterConfigsHandler());
     loop.registerHandler(ApiKeys.DESCRIBE_CLUSTER, 0, 2, new DescribeClusterHandler(loop));
     loop.registerHandler(
-        ApiKeys.ALTER_PARTITION_REASSIGNMENTS, 0, 0, new AlterPartitionReassignmentsHandler(loop));
+        ApiKeys.ALTER_PARTITION_REASSIGNMENTS, 0, 0, new AlterPartitionReassignmentsHandler());
     loop.registerHandler(
         ApiKeys.LIST_PARTITION_REASSIGNMENTS, 0, 0, new ListPartitionReassignmentsHandler(loop));
     loop.registerHandler(

@@ -24,6 +24,7 @@ public final class KafkaRequest {
   private final KafkaConnection connection;
   private final RequestHeader header;
   private boolean isComplete;
+  private @Nullable AdminForwarder adminForwarder;
   private @Nullable ByteBuffer response;
 
   KafkaRequest(KafkaConnection connection, RequestHeader header, int sizeBytes) {
@@ -57,6 +58,13 @@ public final class KafkaRequest {
             && STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find()
         ? Errors.INVALID_PRODUCER_EPOCH.code()
         : error.code();
+  }
+
+  AdminForwarder getAdminForwarder() {
+    if (adminForwarder == null) {
+      adminForwarder = new AdminForwarder(connection);
+    }
+    return adminForwarder;
   }
 
   public int getSizeBytes() {

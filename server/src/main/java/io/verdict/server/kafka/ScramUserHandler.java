@@ -80,6 +80,7 @@ final class ScramUserHandler {
         new PendingResponse(() -> request.sendResponse(createResponse(errorsByUser)));
     for (var deletion : data.deletions()) {
       sendOperation(
+          request,
           () -> new AdminOperation.DeleteUser(createUser(deletion.name(), deletion.mechanism())),
           pending.addPart(
               error ->
@@ -87,6 +88,7 @@ final class ScramUserHandler {
     }
     for (var update : data.upsertions()) {
       sendOperation(
+          request,
           () ->
               new AdminOperation.SetUser(
                   ScramVerifier.fromSaltedPassword(
@@ -100,10 +102,11 @@ final class ScramUserHandler {
     pending.completePart();
   }
 
-  private void sendOperation(Supplier<AdminOperation> operation, Consumer<ApiError> callback) {
+  private void sendOperation(
+      KafkaRequest request, Supplier<AdminOperation> operation, Consumer<ApiError> callback) {
     try {
       AdminForwarder.sendOperation(
-          loop,
+          request,
           operation.get(),
           /* validateOnly= */ false,
           AdminForwarder.DEFAULT_TIMEOUT_MILLIS,

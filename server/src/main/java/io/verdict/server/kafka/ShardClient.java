@@ -120,16 +120,19 @@ final class ShardClient {
   /**
    * Opens a new epoch of {@code transactionalId}.
    *
-   * @param previous if not null, the epoch must be the latest, and repeating the call on any node
+   * @param previous the epoch that must be the latest, or null if the id must have none
+   * @param isOwner whether the client owns {@code previous}; repeating the call on any node then
    *     returns the same successor
    */
   void openProducer(
       String transactionalId,
       @Nullable KafkaProducerId previous,
+      boolean isOwner,
       String principal,
       Consumer<@Nullable OpenProducerResponse> callback) {
     int shard = Shards.getHomeShard(transactionalId, getShardCount());
-    long requestId = previous == null ? loop.getRandom().nextLong() : previous.encodeId();
+    long requestId =
+        previous != null && isOwner ? previous.encodeId() : loop.getRandom().nextLong();
     addRequest(
         new RequestKey(OpenProducerResponse.class, requestId),
         shard,
@@ -137,7 +140,7 @@ final class ShardClient {
             requestId,
             shard,
             transactionalId,
-            previous == null ? -1 : previous.producerId(),
+            previous == null ? OpenProducer.UNUSED_ID : previous.producerId(),
             previous == null ? -1 : previous.epoch(),
             principal),
         response -> callback.accept((OpenProducerResponse) response));

@@ -31,6 +31,7 @@ import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
 import io.verdict.protocol.message.ControllerMessage.GetDescription;
+import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
@@ -229,6 +230,10 @@ public final class MessageGuard {
                 "No ACL allows this principal to perform "
                     + request.operation().getClass().getSimpleName(),
                 0));
+    rules.put(
+        OrderedAdminRequest.class,
+        (connection, message) ->
+            admitMessage(connection, ((OrderedAdminRequest) message).request()));
   }
 
   private ErrorCode authorizeOpen(String principal, OpenProducer open) {

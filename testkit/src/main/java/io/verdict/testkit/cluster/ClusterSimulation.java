@@ -32,10 +32,13 @@ public final class ClusterSimulation {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
 
   private static final double AUDIT_PROBABILITY = 0.2;
+  private static final double KAFKA_PROBABILITY = 0.5;
+  private static final double PARTIAL_FAILURE_PROBABILITY = 0;
 
   final RunContext context;
   final SimulatedCluster cluster;
   final CheckoutWorkload workload;
+  final KafkaWorkload kafka;
   final ActiveFaults faults;
 
   final SafetyMonitor monitor;
@@ -47,6 +50,7 @@ public final class ClusterSimulation {
     cluster = new SimulatedCluster(context, plan);
     monitor = new SafetyMonitor(context, cluster);
     workload = new CheckoutWorkload(context, cluster);
+    kafka = new KafkaWorkload(context, cluster, workload);
     faults = new ActiveFaults(context, cluster);
     readers.add(new SimulatedReader(context, cluster, 0, /* readsFollowers= */ false));
     setInterceptor((sourceHost, targetHost, message) -> 0);
@@ -75,6 +79,9 @@ public final class ClusterSimulation {
     try {
       simulation.runFaults(tracesMessages);
       simulation.checkRecovery();
+      if (context.drawEvent(PARTIAL_FAILURE_PROBABILITY)) {
+        AvailabilityCheck.checkAvailability(simulation);
+      }
       simulation.auditAnswers();
       simulation.checkHistory();
     } catch (AssertionError | RuntimeException violation) {
@@ -119,6 +126,9 @@ public final class ClusterSimulation {
         });
     runFaultsUntil(injector, "the topics exist", this::hasTopics);
     workload.startArrivals();
+    if (context.drawEvent(KAFKA_PROBABILITY)) {
+      kafka.startClients();
+    }
     long endNanos = context.getNowNanos() + MIN_FAULT_DURATION.toNanos();
     runFaultsUntil(
         injector,
@@ -144,15 +154,20 @@ public final class ClusterSimulation {
    */
   void checkRecovery() {
     workload.stopArrivals();
+    kafka.stopClients();
     commitToAllPartitions();
-    context.waitUntil("every call has returned", Duration.ofSeconds(45), workload::isIdle);
+    context.waitUntil(
+        "every call has returned",
+        Duration.ofSeconds(45),
+        () -> workload.isIdle() && kafka.isIdle());
     readers.add(
         new SimulatedReader(context, cluster, 1, /* readsFollowers= */ context.drawEvent(0.5)));
     context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
-    context.waitUntil(
-        "the readers reach the end",
-        READ_TIMEOUT,
-        () -> readers.stream().allMatch(SimulatedReader::hasReachedEnd));
+    context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
+  }
+
+  private boolean haveReadersReachedEnd() {
+    return readers.stream().allMatch(SimulatedReader::hasReachedEnd) && kafka.hasReachedEnd();
   }
 
   private void commitToAllPartitions() {
@@ -227,10 +242,7 @@ public final class ClusterSimulation {
     // Commits that were in flight when the readers reached the end are visible only now.
     cluster.startNodes();
     context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
-    context.waitUntil(
-        "the readers reach the end",
-        READ_TIMEOUT,
-        () -> readers.stream().allMatch(SimulatedReader::hasReachedEnd));
+    context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
   }
 
   void checkHistory() {

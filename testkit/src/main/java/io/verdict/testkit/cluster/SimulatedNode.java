@@ -152,6 +152,11 @@ final class SimulatedNode {
       throw new UncheckedIOException(failure);
     }
     kafkaNode = node.getKafkaNode();
+    context
+        .simulator
+        .getNetwork()
+        .setSocketAcceptor(
+            config.listener(), KafkaServerTransport.createAcceptor(node.getKafkaNode()));
     context.handleCompletion(
         node.getServingLoops(),
         (servingLoops, failure) -> {

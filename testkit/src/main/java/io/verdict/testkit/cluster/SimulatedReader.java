@@ -59,6 +59,10 @@ final class SimulatedReader {
   /** Returns whether every partition has a leader, and has been read to its log end offset. */
   boolean hasReachedEnd() {
     for (PartitionMetadata metadata : cluster.getMetadata().getPartitions()) {
+      String topic = requireNonNull(cluster.getMetadata().getTopic(metadata.topicId())).name();
+      if (!Topics.PERMANENT.contains(topic) && !topic.equals(Topics.TEMPORARY)) {
+        continue;
+      }
       SimulatedNode leader = cluster.findLeader(metadata.groupId());
       Partition partition = leader == null ? null : leader.findPartition(metadata.groupId());
       if (partition == null || getCursor(metadata.groupId()).offset < partition.getLogEndOffset()) {

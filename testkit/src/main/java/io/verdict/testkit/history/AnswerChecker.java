@@ -36,7 +36,7 @@ final class AnswerChecker {
     }
     long startNanos = answer.callStartNanos();
     if (answer.call() == Call.COMMIT) {
-      if (begin.api() != Api.KAFKA
+      if (!begin.api().isKafka()
           && answer.timeNanos() - startNanos > TimeLimits.COMMIT_NANOS
           && !hasOutageBeforeDeadline(begin, startNanos)) {
         findings.addViolation(Violation.LATE_ANSWER, describeDuration(answer), answer);
@@ -68,7 +68,7 @@ final class AnswerChecker {
         && !hasOutageBeforeDeadline(begin, commitCall.timeNanos())) {
       findings.addViolation(Violation.MISSING_ANSWER, "The call did not return", begin, commitCall);
     }
-    if (begin.api() != Api.KAFKA) {
+    if (!begin.api().isKafka()) {
       checkRefusal(attempt);
     }
   }
@@ -90,7 +90,7 @@ final class AnswerChecker {
           Violation.EXPIRED_COMMIT, "Committed long after its timeout", begin, commitCall);
     }
     QuorumLoss loss = facts.findQuorumLoss(commitCall.timeNanos(), commitNanos);
-    if (loss != null) {
+    if (loss != null && begin.api() != Api.KAFKA_BATCH) {
       findings.addViolation(
           Violation.COMMIT_WITHOUT_QUORUM, "Committed by " + commitNanos + " ns", commitCall, loss);
     }
@@ -99,7 +99,7 @@ final class AnswerChecker {
   /** An outage that starts after a commit call's deadline does not excuse that call. */
   private boolean hasOutageBeforeDeadline(Begin begin, long callStartNanos) {
     long deadlineNanos =
-        begin.api() == Api.KAFKA ? Long.MAX_VALUE : callStartNanos + TimeLimits.COMMIT_NANOS;
+        begin.api().isKafka() ? Long.MAX_VALUE : callStartNanos + TimeLimits.COMMIT_NANOS;
     return facts.hasOutage(begin.producer(), callStartNanos, deadlineNanos);
   }
 

@@ -221,7 +221,7 @@ final class CheckoutChecker {
           && attempt.producerAnswer != null
           && attempt.abortedAnswer == null
           && !attempt.isCommitted()
-          && api != Api.KAFKA
+          && !api.isKafka()
           && !(api.isKeyed() && isCheckoutCommitted)) {
         findings.addViolation(
             Violation.INCOMPLETE_HISTORY, "The outcome was never resolved", attempt.producerAnswer);

@@ -152,7 +152,13 @@ public sealed interface Event {
     KEYED_TRANSACTION,
     COMMIT_RECORDS,
     /** A stock Kafka producer, to which promises 1, 2 and 7 do not apply. */
-    KAFKA;
+    KAFKA,
+    /** One batch of a Kafka producer without transactions, which needs no controller. */
+    KAFKA_BATCH;
+
+    public boolean isKafka() {
+      return this == KAFKA || this == KAFKA_BATCH;
+    }
 
     public boolean isKeyed() {
       return this == KEYED_TRANSACTION || this == COMMIT_RECORDS;

@@ -37,6 +37,8 @@ public final class SimulatedNetwork {
 
   private record DelayRange(long minimumNanos, long maximumNanos) {}
 
+  final Set<SimulatedSocket> sockets = new LinkedHashSet<>();
+  final Map<Address, SimulatedSocket.Acceptor> socketAcceptors = new HashMap<>();
   private final Simulator simulator;
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Map<Address, String> hostsByAddress = new HashMap<>();
@@ -74,6 +76,11 @@ public final class SimulatedNetwork {
     this.interceptor = interceptor;
   }
 
+  /** Makes the process that listens at {@code address} accept a {@link SimulatedSocket} too. */
+  public void setSocketAcceptor(Address address, SimulatedSocket.Acceptor acceptor) {
+    socketAcceptors.put(address, acceptor);
+  }
+
   /** Blocks one direction. */
   public void blockLink(String sourceHost, String targetHost) {
     blockedLinks.add(new Link(sourceHost, targetHost));
@@ -104,6 +111,7 @@ public final class SimulatedNetwork {
 
   /** Resets the connections of {@code host}; a suffix of the messages in flight is lost. */
   public void resetConnections(String host) {
+    resetSockets(process -> process.getHost().equals(host));
     resetMatchingConnections(connection -> connection.getLocalHost().equals(host));
   }
 
@@ -136,6 +144,7 @@ public final class SimulatedNetwork {
 
   void disconnectProcess(SimulatedProcess process) {
     listeners.values().removeIf(listener -> listener.process == process);
+    resetSockets(process::equals);
     resetMatchingConnections(connection -> connection.getProcess() == process);
   }
 
@@ -177,6 +186,13 @@ public final class SimulatedNetwork {
 
   void removeConnection(SimulatedConnection connection) {
     connections.remove(connection);
+  }
+
+  private void resetSockets(Predicate<SimulatedProcess> filter) {
+    sockets.stream()
+        .filter(socket -> filter.test(socket.loop.process))
+        .toList()
+        .forEach(SimulatedSocket::reset);
   }
 
   private void resetMatchingConnections(Predicate<SimulatedConnection> filter) {

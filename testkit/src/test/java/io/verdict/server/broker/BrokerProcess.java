@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
@@ -200,6 +201,7 @@ final class BrokerProcess {
     public void sendAdminRequest(
         AdminOperation operation,
         boolean validateOnly,
+        @Nullable RequestOrder clientOrder,
         long timeoutNanos,
         Consumer<AdminResponse> callback) {
       throw new UnsupportedOperationException("A broker sends no admin request");

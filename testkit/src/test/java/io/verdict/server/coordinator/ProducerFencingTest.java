@@ -236,6 +236,14 @@ class ProducerFencingTest extends CoordinatorFixture {
         StorageConfig.TINY,
         new CoordinatorConfig(
             KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20, 16_000));
+    // The refusal is retriable until eviction has had time to find that the producer is in use.
+    for (int second = 0; second < 21; second++) {
+      exchangeMessages(
+          HOME_SHARD,
+          LogTime.class,
+          new RefreshProducer(HOME_SHARD, producer.producerId(), producer.epoch()));
+      simulator.runFor(Duration.ofSeconds(1));
+    }
 
     assertThat(cluster.runCall(client, caller -> caller.openProducer("checkout-2")).error())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);

@@ -11,6 +11,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.kafka.KafkaConnection;
 import io.verdict.server.kafka.KafkaTransport;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
@@ -197,11 +198,19 @@ final class GroupFixture {
     ByteBuffer frame =
         RequestUtils.serialize(header.data(), header.headerVersion(), data, (short) version);
     CompletableFuture<T> result = new CompletableFuture<>();
+    EventLoop loop = processes[nodeId].getLoops().get(0);
+    CompletableFuture<KafkaConnection> connection = new CompletableFuture<>();
     KafkaTransport transport =
         new KafkaTransport() {
           @Override
           public void sendResponse(ByteBuffer response) {
-            result.complete((T) AbstractResponse.parseResponse(response, header).data());
+            ApiMessage body = AbstractResponse.parseResponse(response, header).data();
+            if (body instanceof InitProducerIdResponseData init
+                && init.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code()) {
+              loop.execute(() -> connection.join().receiveRequest(frame.duplicate()));
+            } else {
+              result.complete((T) body);
+            }
           }
 
           @Override
@@ -222,11 +231,11 @@ final class GroupFixture {
             return "127.0.0.1";
           }
         };
-    processes[nodeId]
-        .getLoops()
-        .get(0)
-        .execute(
-            () -> nodes[nodeId].getKafkaNode().openConnection(0, transport).receiveRequest(frame));
+    loop.execute(
+        () -> {
+          connection.complete(nodes[nodeId].getKafkaNode().openConnection(0, transport));
+          connection.join().receiveRequest(frame.duplicate());
+        });
     return result;
   }
 

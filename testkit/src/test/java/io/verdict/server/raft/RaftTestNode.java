@@ -2,6 +2,7 @@ package io.verdict.server.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated node that runs only a {@link RaftHost}. */
 final class RaftTestNode {
@@ -193,6 +195,7 @@ final class RaftTestNode {
     public void sendAdminRequest(
         AdminOperation operation,
         boolean validateOnly,
+        @Nullable RequestOrder clientOrder,
         long timeoutNanos,
         Consumer<AdminResponse> callback) {
       throw new UnsupportedOperationException();

@@ -1,0 +1,69 @@
+package io.verdict.server.group;
+
+import io.verdict.protocol.RequestOrder;
+import io.verdict.protocol.net.Clock;
+import io.verdict.server.runtime.ChangeTracker;
+import java.util.List;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+
+/**
+ * Keeps a delayed request from undoing a later offset commit, or from displacing a member that
+ * joined later. Its versions are the broker's monotonic time.
+ */
+final class GroupConflicts {
+  private static final int MAX_RESOURCE_COUNT = 100_000;
+
+  /** A member, by its instance id if it is static and else by its member id. */
+  record MemberKey(String groupId, String name) {}
+
+  /** Makes the client repeat its request, which then has a later bound. */
+  static final class ConflictException extends CoordinatorLoadInProgressException {
+    private static final long serialVersionUID = 1;
+    private static final String MESSAGE =
+        "The group may have changed since this request was sent; repeat it";
+
+    ConflictException() {
+      super(MESSAGE);
+    }
+
+    static boolean isCauseOf(ApiError error) {
+      return MESSAGE.equals(error.message());
+    }
+  }
+
+  private final Clock clock;
+  private final ChangeTracker<Object> tracker;
+
+  /** With {@code hasRecords}, earlier coordinators may have changed anything until now. */
+  GroupConflicts(Clock clock, boolean hasRecords) {
+    this.clock = clock;
+    tracker =
+        new ChangeTracker<>(
+            hasRecords ? clock.getMonotonicNanos() : Long.MIN_VALUE, MAX_RESOURCE_COUNT);
+  }
+
+  /** Records a request's changes, or throws {@link ConflictException} and records none. */
+  void admitChanges(List<?> resources, RequestOrder order) {
+    if (resources.stream().anyMatch(resource -> tracker.hasConflict(resource, order))) {
+      throw new ConflictException();
+    }
+    long nowNanos = clock.getMonotonicNanos();
+    resources.forEach(resource -> tracker.recordChange(resource, nowNanos, order));
+  }
+
+  /** Admits the records of {@code result}, which must not have been applied, and returns it. */
+  <T> CoordinatorResult<T, CoordinatorRecord> admitRecords(
+      CoordinatorResult<T, CoordinatorRecord> result, RequestOrder order) {
+    admitChanges(
+        result.records().stream()
+            .map(CoordinatorRecord::key)
+            .filter(OffsetCommitKey.class::isInstance)
+            .toList(),
+        order);
+    return result;
+  }
+}
