@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       LogCommand.class,
       AuditCommand.class,
       RecoverCommand.class,
+      BackupCommand.class,
       TopicCommand.class,
       BrokerCommand.class,
       UserCommand.class,

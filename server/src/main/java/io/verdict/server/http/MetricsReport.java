@@ -47,6 +47,9 @@ import java.util.stream.Stream;
 final class MetricsReport {
   private static final String PREFIX = "verdict_";
 
+  /** Stands for "never", because not every metrics system accepts an infinite value. */
+  private static final double MAX_DAYS_LEFT = 36_500;
+
   private final List<MetricSnapshot> metrics = new ArrayList<>();
 
   /** What must be read on an event loop. It is computed per scrape, and costs nothing otherwise. */
@@ -225,7 +228,7 @@ final class MetricsReport {
     addGauge(
         "key_store_days_left",
         "Days until idempotency keys fill the disk, at the rate of the last one to two days.",
-        usage.computeDaysLeft(availableBytes));
+        Math.min(MAX_DAYS_LEFT, usage.computeDaysLeft(availableBytes)));
   }
 
   private void addProcessMetrics() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
+import io.verdict.client.KeyCoverage;
 import io.verdict.client.KeyStatus;
 import io.verdict.client.TransactionStatus;
 import io.verdict.client.VerdictAdmin;
@@ -11,9 +12,14 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionHandle;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OutcomeApi {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeApi.class);
+  private static final String CREATION_TIME = "key_created_at";
 
   private final ObservedNode node;
   private final AccessControl access;
@@ -40,7 +47,34 @@ final class OutcomeApi {
       @Nullable String keyWinner,
       @Nullable Integer shard,
       @Nullable Long logIndex,
-      @Nullable Long retentionMs) {}
+      @Nullable Long retentionMs,
+      @Nullable String horizon,
+      @Nullable List<String> lostIntervals) {
+    Report(
+        String outcome,
+        @Nullable String key,
+        @Nullable String handle,
+        @Nullable AbortReason reason,
+        @Nullable String keyWinner,
+        @Nullable Integer shard,
+        @Nullable Long logIndex,
+        @Nullable Long retentionMs,
+        KeyCoverage coverage) {
+      this(
+          outcome,
+          key,
+          handle,
+          reason,
+          keyWinner,
+          shard,
+          logIndex,
+          retentionMs,
+          Objects.toString(coverage.horizon(), null),
+          coverage.lostIntervals().isEmpty()
+              ? null
+              : coverage.lostIntervals().stream().map(Object::toString).toList());
+    }
+  }
 
   OutcomeApi(ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin) {
     this.node = node;
@@ -63,9 +97,18 @@ final class OutcomeApi {
             });
   }
 
-  CompletableFuture<Report> lookupKey(String principal, String key) {
+  CompletableFuture<Report> lookupKey(String principal, Request request) {
+    Map<String, String> parameters = request.getParameters("key", CREATION_TIME);
+    return lookupKey(
+        principal,
+        Objects.requireNonNull(parameters.get("key")),
+        parseCreationTime(parameters.get(CREATION_TIME)));
+  }
+
+  CompletableFuture<Report> lookupKey(
+      String principal, String key, @Nullable Instant creationTime) {
     return authorizeKey(principal, Operation.DESCRIBE, key)
-        .thenCompose(unused -> admin.get().lookupKeyAsync(key))
+        .thenCompose(unused -> admin.get().lookupKeyAsync(key, creationTime))
         .thenApply(OutcomeApi::describeKey);
   }
 
@@ -75,6 +118,7 @@ final class OutcomeApi {
       throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json");
     }
     JsonNode body = request.parseJsonBody();
+    Instant creationTime = parseCreationTime(body.path(CREATION_TIME).textValue());
     CompletableFuture<Report> report;
     if (body.size() == 1 && body.path("handle").isTextual()) {
       Handle handle = Handle.parse(body.path("handle").textValue());
@@ -82,15 +126,16 @@ final class OutcomeApi {
           authorizeHandle(principal, Operation.RESOLVE, handle)
               .thenCompose(unused -> admin.get().resolveOutcomeAsync(handle))
               .thenApply(OutcomeApi::describeOutcome);
-    } else if (body.size() == 1 && body.path("key").isTextual()) {
+    } else if (body.size() == (creationTime == null ? 1 : 2) && body.path("key").isTextual()) {
       String key = body.path("key").textValue();
       report =
           authorizeKey(principal, Operation.RESOLVE, key)
-              .thenCompose(unused -> admin.get().resolveKeyAsync(key))
+              .thenCompose(unused -> admin.get().resolveKeyAsync(key, creationTime))
               .thenApply(OutcomeApi::describeKey);
     } else {
       throw new IllegalArgumentException(
-          "The body must be an object with one string, 'handle' or 'key'");
+          "The body must be an object with one string, 'handle' or 'key'; a key may also have the string "
+              + CREATION_TIME);
     }
     return report.thenApply(
         resolved -> {
@@ -114,6 +159,10 @@ final class OutcomeApi {
     return access.authorizeRequest(principal, operation, ResourceType.IDEMPOTENCY_KEY, key);
   }
 
+  private static @Nullable Instant parseCreationTime(@Nullable String text) {
+    return text == null ? null : KeyAge.parseCreationTime(CREATION_TIME, text);
+  }
+
   private static Report describeStatus(TransactionStatus status) {
     return new Report(
         status.state().name(),
@@ -123,7 +172,8 @@ final class OutcomeApi {
         formatHandle(status.keyWinner()),
         status.shard(),
         status.logIndex() > 0 ? status.logIndex() : null,
-        null);
+        null,
+        KeyCoverage.COMPLETE);
   }
 
   private static Report describeKey(KeyStatus status) {
@@ -135,7 +185,8 @@ final class OutcomeApi {
         null,
         status.shard(),
         status.logIndex() > 0 ? status.logIndex() : null,
-        status.winner() == null ? status.retention().toMillis() : null);
+        status.coverage().isComplete() ? null : status.retention().toMillis(),
+        status.coverage());
   }
 
   private static Report describeOutcome(FinalOutcome outcome) {
@@ -148,7 +199,8 @@ final class OutcomeApi {
             formatHandle(aborted.keyWinner()),
             null,
             null,
-            null)
+            null,
+            aborted.keyCoverage())
         : new Report(
             "COMMITTED",
             null,
@@ -157,7 +209,8 @@ final class OutcomeApi {
             null,
             null,
             null,
-            null);
+            null,
+            KeyCoverage.COMPLETE);
   }
 
   private static @Nullable String formatHandle(@Nullable Handle handle) {

@@ -31,7 +31,7 @@ record OutcomeSearch(OutcomeApi outcomes, UUID clusterId, String principal) {
               .formatted(Limits.MAX_KEY_BYTES, handleDefect.getMessage()));
     }
     return ObservedNode.collectResults(
-            keys.stream().map(key -> outcomes.lookupKey(principal, key)).toList())
+            keys.stream().map(key -> outcomes.lookupKey(principal, key, null)).toList())
         .thenApply(
             reports -> {
               List<Report> storedKeys =

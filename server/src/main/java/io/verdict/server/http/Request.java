@@ -2,13 +2,16 @@ package io.verdict.server.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,11 @@ record Request(
 
   /** Returns the only value of a required query parameter. */
   String getParameter(String name) {
+    return Objects.requireNonNull(getParameters(name).get(name));
+  }
+
+  /** Returns the query's parameters. It must have {@code requiredName}, and no name twice. */
+  Map<String, String> getParameters(String requiredName, String... optionalNames) {
 
     if (!StandardCharsets.US_ASCII.newEncoder().canEncode(uri)) {
       throw new IllegalArgumentException("The query must be percent-encoded UTF-8");
@@ -38,12 +46,23 @@ record Request(
     Map<String, List<String>> parameters =
         new QueryStringDecoder(uri, StandardCharsets.ISO_8859_1, true, MAX_PARAMETER_COUNT, true)
             .parameters();
-    List<String> values = parameters.getOrDefault(name, List.of());
-    if (values.size() != 1 || parameters.size() != 1) {
-      throw new IllegalArgumentException(
-          "The query must have exactly one parameter, '" + name + "'");
+    Map<String, String> valuesByName = new HashMap<>();
+    for (String name : Lists.asList(requiredName, optionalNames)) {
+      List<String> values = parameters.getOrDefault(name, List.of());
+      if (values.size() == 1) {
+        valuesByName.put(name, decodeText(StandardCharsets.ISO_8859_1.encode(values.get(0))));
+      }
     }
-    return decodeText(StandardCharsets.ISO_8859_1.encode(values.get(0)));
+    if (!valuesByName.containsKey(requiredName) || valuesByName.size() != parameters.size()) {
+      throw new IllegalArgumentException(
+          "The query must have exactly one parameter, '"
+              + requiredName
+              + "'"
+              + (optionalNames.length == 0
+                  ? ""
+                  : ", apart from " + String.join(", ", optionalNames)));
+    }
+    return valuesByName;
   }
 
   JsonNode parseJsonBody() {

@@ -57,7 +57,7 @@ final class Router {
     }
     return switch (request.getPath()) {
       case "/v1/status" -> toJson(outcomes.getStatus(principal, request.getParameter("handle")));
-      case "/v1/lookup" -> toJson(outcomes.lookupKey(principal, request.getParameter("key")));
+      case "/v1/lookup" -> toJson(outcomes.lookupKey(principal, request));
       case "/v1/search" ->
           toJson(
               new OutcomeSearch(outcomes, node.getClusterId(), principal)

@@ -24,7 +24,7 @@ public final class DataDirectory {
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
-  private static final List<String> LOG_DIRECTORIES =
+  static final List<String> LOG_DIRECTORIES =
       List.of("wal", CHECKPOINT_DIRECTORY, "segments", STATE_DIRECTORY);
 
   private final Disk disk;

@@ -33,10 +33,15 @@ record DirectoryIdentity(
     return evidence.position() <= endPositions.getOrDefault(evidence.incarnationId(), -1L);
   }
 
-  /** Ends the previous run at {@code recoveredPosition} and starts {@code incarnationId}. */
-  DirectoryIdentity startRun(long incarnationId, long recoveredPosition) {
+  DirectoryIdentity endRun(long recoveredPosition) {
     Map<Long, Long> positions = new LinkedHashMap<>(endPositions);
     positions.replaceAll((id, position) -> position == RUNNING ? recoveredPosition : position);
+    return new DirectoryIdentity(nodeId, directoryId, founding, positions, suspect);
+  }
+
+  /** Ends the previous run at {@code recoveredPosition} and starts {@code incarnationId}. */
+  DirectoryIdentity startRun(long incarnationId, long recoveredPosition) {
+    Map<Long, Long> positions = new LinkedHashMap<>(endRun(recoveredPosition).endPositions);
     positions.put(incarnationId, RUNNING);
     return new DirectoryIdentity(nodeId, directoryId, founding, positions, suspect);
   }

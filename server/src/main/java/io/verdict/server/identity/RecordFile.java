@@ -37,6 +37,11 @@ record RecordFile<T>(String path, Codec<T> codec) {
       buffer = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
       file.read(buffer, 0);
     }
+    return decodeRecord(buffer);
+  }
+
+  /** Returns null if {@code buffer}, which holds the whole file, is corrupt. */
+  @Nullable T decodeRecord(ByteBuffer buffer) throws IOException {
     int checksumOffset = buffer.capacity() - Integer.BYTES;
     if (buffer.capacity() < OVERHEAD_BYTES
         || buffer.getInt(checksumOffset) != computeChecksum(buffer, checksumOffset)) {

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest WAL position that this node has seen of each other directory. Thread-safe. */
 public final class WitnessStore {
-  private static final RecordFile<Contents> FILE =
-      new RecordFile<>("witnesses", Codec.of(Contents.class));
+  static final RecordFile<Contents> FILE = new RecordFile<>("witnesses", Codec.of(Contents.class));
 
   private final Disk disk;
   private final Map<Long, Evidence> evidenceByDirectoryId = new TreeMap<>();

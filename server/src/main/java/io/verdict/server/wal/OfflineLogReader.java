@@ -13,6 +13,7 @@ public final class OfflineLogReader {
   private static final int READ_BYTES = 1 << 20;
 
   private final Disk disk;
+  private final long walPosition;
   private final SortedMap<Integer, GroupState> groups = new TreeMap<>();
 
   /**
@@ -41,12 +42,18 @@ public final class OfflineLogReader {
 
   private OfflineLogReader(Disk disk, Recovery.Result state) {
     this.disk = disk;
+    this.walPosition = state.position();
     state.groups().forEach(group -> groups.put(group.groupId(), group));
   }
 
   /** Loads the checkpoint and the WAL, and fails as {@link NodeStorage#open} would. */
   public static OfflineLogReader open(Disk disk) throws IOException {
     return new OfflineLogReader(disk, Recovery.readState(disk));
+  }
+
+  /** Returns the WAL position that the next start would recover. */
+  public long getWalPosition() {
+    return walPosition;
   }
 
   /** Returns the logs in the order of their group ids. */

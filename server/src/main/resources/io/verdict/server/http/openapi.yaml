@@ -22,6 +22,7 @@ paths:
       summary: Reads an idempotency key's state without deciding it.
       parameters:
         - {name: key, in: query, required: true, schema: {type: string}}
+        - {name: key_created_at, in: query, schema: {$ref: "#/components/schemas/KeyCreationTime"}}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         default: {$ref: "#/components/responses/Error"}
@@ -38,13 +39,19 @@ paths:
               properties:
                 handle: {type: string, description: Gives COMMITTED or ABORTED.}
                 key: {type: string, description: Gives COMMITTED or CLOSED.}
+                key_created_at: {$ref: "#/components/schemas/KeyCreationTime"}
               additionalProperties: false
-              minProperties: 1
-              maxProperties: 1
+              oneOf: [{required: [handle]}, {required: [key]}]
+              dependentRequired: {key_created_at: [key]}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
         default: {$ref: "#/components/responses/Error"}
 components:
+  schemas:
+    KeyCreationTime:
+      type: string
+      format: date-time
+      description: A negative answer becomes status 410 if a commit since this time may have expired or been lost.
   securitySchemes:
     password: {type: http, scheme: basic, description: A SCRAM user's name and password.}
     certificate: {type: mutualTLS}
@@ -65,15 +72,20 @@ components:
               shard: {type: integer}
               log_index: {type: integer, format: int64, description: The decision's position in its shard's log.}
               retention_ms: {type: integer, format: int64, description: An older commit of the key may have been forgotten.}
+              horizon: {type: string, format: date-time, description: An earlier commit of the key may have expired.}
+              lost_intervals:
+                type: array
+                items: {type: string, examples: ["2027-01-30T02:00:00Z/2027-01-31T09:30:00Z"]}
+                description: A restore or a recovery may have lost a commit of the key in these intervals.
     Error:
       description: >
-        400, an invalid request or a handle that this cluster did not issue; 401, not authenticated;
-        403, not allowed; 410, an expired key handle; 415, a body that is not JSON; 503, retry later.
+        400, an invalid request or a handle of another cluster; 401, not authenticated;
+        403, not allowed; 410, an outcome that may have expired or been lost; 415, a body that is not JSON; 503, retry later.
       content:
         application/json:
           schema:
             type: object
             required: [error]
             properties:
-              error: {type: string, examples: [INVALID_REQUEST, NOT_AUTHORIZED, EXPIRED, TIMED_OUT]}
+              error: {type: string, examples: [INVALID_REQUEST, NOT_AUTHORIZED, EXPIRED, OUTCOME_LOST, TIMED_OUT]}
               message: {type: string}

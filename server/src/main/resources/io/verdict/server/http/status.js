@@ -8,7 +8,7 @@ const OUTCOMES = {
   ABORTED: ["bad", "This attempt was aborted, which is final. Another attempt may have committed its key."],
   OPEN: ["warning", "Not decided yet. It may still commit."],
   CLOSED: ["bad", "The key is closed and can no longer commit."],
-  NOT_FOUND: ["warning", "No commit of this key within the retention period. It may still commit."],
+  NOT_FOUND: ["warning", "No commit of this key is stored. It may still commit."],
 };
 
 let samples = [];
@@ -206,6 +206,9 @@ async function searchOutcome(event) {
     const [style, explanation] = OUTCOMES[outcome];
     content = [
       createElement("p", "", createBadge(style, outcome), explanation),
+      ...(fields.horizon || fields.lost_intervals
+        ? [createElement("p", "", "It may have been committed before the horizon or within a lost interval.")]
+        : []),
       createElement("dl", "", ...Object.entries(fields).flatMap(([name, value]) => createTerm(name, value))),
     ];
   } catch (error) {

@@ -1,0 +1,114 @@
+package io.verdict.cli;
+
+import io.verdict.server.identity.ClusterBackup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code verdict backup}. */
+@Command(
+    name = "backup",
+    description = "Back up and restore a whole cluster, while all its nodes are stopped.")
+final class BackupCommand {
+  record NodeReport(int nodeId, String directory) {}
+
+  record VerificationReport(
+      List<Integer> nodeIds, List<Integer> missingNodeIds, String createdAt) {}
+
+  static final class BackupOption {
+    @Option(
+        names = "--backup-dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The backup, which has a subdirectory for each node.")
+    Path directory;
+
+    ClusterBackup getBackup() {
+      return new ClusterBackup(directory);
+    }
+  }
+
+  @Command(
+      name = "create",
+      description = "Add one node to a backup. Start no node until all are added.")
+  void addNode(
+      @Option(
+              names = "--data-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The node's data.dir.")
+          Path dataDirectory,
+      @Mixin BackupOption option,
+      @Mixin OutputOptions output)
+      throws IOException {
+    int nodeId = option.getBackup().addNode(dataDirectory);
+    output.printReport(
+        new NodeReport(nodeId, option.directory.toString()),
+        () ->
+            "Added node %d to %s. After the last node, run `verdict backup verify`."
+                .formatted(nodeId, option.directory));
+  }
+
+  @Command(
+      name = "verify",
+      description = "Check a backup's files, and that its nodes were copied in one stop.",
+      exitCodeListHeading = "Exit codes:%n",
+      exitCodeList = {
+        "0:complete",
+        "1:damaged or inconsistent",
+        "4:intact, but some nodes are missing"
+      })
+  int verifyBackup(@Mixin BackupOption option, @Mixin OutputOptions output) throws IOException {
+    ClusterBackup.Summary summary = option.getBackup().checkManifests();
+    for (int nodeId : summary.nodeIds()) {
+      option.getBackup().checkFiles(nodeId);
+    }
+    output.printReport(
+        new VerificationReport(
+            summary.nodeIds(), summary.missingNodeIds(), summary.creationTime().toString()),
+        () ->
+            "The backup of nodes %s from %s is intact.%s"
+                .formatted(
+                    summary.nodeIds(), summary.creationTime(), describeMissingNodes(summary)));
+    return summary.missingNodeIds().isEmpty() ? ExitCode.SUCCESS : ExitCode.UNKNOWN;
+  }
+
+  @Command(
+      name = "restore",
+      description =
+          "Restore one node. Restore every node before you start any; the cluster then reports all work"
+              + " since the backup as lost.")
+  void restoreNode(
+      @Option(
+              names = "--node-id",
+              required = true,
+              paramLabel = "ID",
+              description = "The node's node.id.")
+          int nodeId,
+      @Option(
+              names = "--data-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "Its data.dir, which must be empty.")
+          Path dataDirectory,
+      @Mixin BackupOption option,
+      @Mixin OutputOptions output)
+      throws IOException {
+    ClusterBackup.Summary summary = option.getBackup().checkManifests();
+    option.getBackup().restoreNode(nodeId, dataDirectory);
+    output.printReport(
+        new NodeReport(nodeId, dataDirectory.toString()),
+        () ->
+            "Restored node %d as of %s. Restore every other node before you start it.%s"
+                .formatted(nodeId, summary.creationTime(), describeMissingNodes(summary)));
+  }
+
+  private static String describeMissingNodes(ClusterBackup.Summary summary) {
+    return summary.missingNodeIds().isEmpty()
+        ? ""
+        : " Nodes " + summary.missingNodeIds() + " are not in this directory.";
+  }
+}

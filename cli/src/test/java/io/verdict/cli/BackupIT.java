@@ -1,0 +1,221 @@
+package io.verdict.cli;
+
+import static io.verdict.cli.TestCluster.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import io.verdict.cli.TestCluster.CommandResult;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Backup and restore of real processes, and the answers of the command line and HTTP afterwards.
+ */
+class BackupIT {
+  private static final Duration RETENTION = Duration.ofDays(1);
+  private static final String OLD_TIME = "2020-01-01T00:00:00Z";
+
+  @TempDir Path backup;
+  private TestCluster cluster;
+  private HttpProbe http;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster =
+        TestCluster.startCluster(
+            1, 1, Map.of("key.retention.ms", String.valueOf(RETENTION.toMillis())));
+    cluster.runClientCommand(
+        "topic create orders --partitions 1 --replication-factor 1".split(" "));
+    http =
+        new HttpProbe(
+            HttpClient.newHttpClient(), cluster.processes().getNode(1).readHttpUrl(), List.of());
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void restoredClusterKeepsTheBackupAndReportsTheLoss() throws Exception {
+    checkHorizon();
+    String kept = getField(commitKey("kept"), "handle");
+    cluster.processes().killCluster();
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(createBackup(nodeId).exitCode()).isZero();
+    }
+    assertThat(verifyBackup().exitCode()).isZero();
+    cluster.processes().startCluster();
+    Instant lostTime = Instant.now();
+    String lost = getField(commitKey("lost"), "handle");
+    String lostStock = commitWithStockProducer();
+
+    cluster.processes().killCluster();
+    assertThat(restoreNode(1).error()).contains("is not empty");
+    for (int nodeId : List.of(1, 2)) {
+      MoreFiles.deleteRecursively(getDataDirectory(nodeId));
+      assertThat(restoreNode(nodeId).exitCode()).isZero();
+    }
+    cluster.processes().startCluster();
+
+    assertThat(getField(commitKey("later"), "handle")).startsWith("txn").isNotEqualTo(lost);
+    assertThat(commitWithStockProducer()).isNotEqualTo(lostStock);
+    assertThat(cluster.runClientCommand("txn", "resolve", kept).exitCode()).isZero();
+    for (String handle : List.of(lost, lostStock)) {
+      assertThat(cluster.runClientCommand("txn", "resolve", handle).error())
+          .contains("OUTCOME_LOST");
+      assertWithheld(http.resolveOutcome("handle", handle), "OUTCOME_LOST");
+    }
+    assertThat(getField(commitKey("lost", "--key-created-at=" + lostTime), "reason"))
+        .isEqualTo("OUTCOME_LOST");
+    String lookup = cluster.runClientCommand("txn", "lookup", "--key", "lost", "--json").output();
+    String interval = new ObjectMapper().readTree(lookup).path("lost_intervals").path(0).asText();
+    List<String> bounds = Splitter.on('/').splitToList(interval);
+    assertThat(lostTime).isBetween(Instant.parse(bounds.get(0)), Instant.parse(bounds.get(1)));
+    assertThat(http.lookupKey("lost").body()).contains("NOT_FOUND", interval);
+    assertThat(
+            cluster
+                .runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end")
+                .output())
+        .contains("kept", "later")
+        .doesNotContain("lost");
+    assertThat(cluster.runClientCommand("audit").exitCode()).isZero();
+  }
+
+  @Test
+  void refusesRunningIncompleteDamagedAndInconsistentBackups() throws Exception {
+    assertThat(createBackup(1).error()).contains("in use");
+    Path witnesses = getDataDirectory(2).resolve("witnesses");
+    await()
+        .until(
+            () ->
+                Files.exists(witnesses) && Files.exists(getDataDirectory(1).resolve("witnesses")));
+    cluster.processes().getNode(1).killProcess();
+    assertThat(createBackup(1).exitCode()).isZero();
+    assertThat(createBackup(1).error()).contains("is not empty");
+    assertThat(verifyBackup().exitCode()).isEqualTo(ExitCode.UNKNOWN);
+
+    Files.write(
+        backup.resolve("node-1/data/checkpoint/current"), new byte[1], StandardOpenOption.APPEND);
+    assertThat(verifyBackup().error()).contains("checkpoint/current does not match its checksum");
+    Path target = backup.resolve("target");
+    assertThat(
+            runCommand(
+                    "backup",
+                    "restore",
+                    "--backup-dir=" + backup,
+                    "--node-id=1",
+                    "--data-dir=" + target)
+                .error())
+        .contains("checksum");
+    assertThat(target.resolve("identity")).doesNotExist();
+
+    cluster.processes().startCluster();
+    commitKey("between");
+    // The second save follows the commit.
+    for (int saveCount = 0; saveCount < 2; saveCount++) {
+      byte[] earlier = Files.readAllBytes(witnesses);
+      await().until(() -> !Arrays.equals(Files.readAllBytes(witnesses), earlier));
+    }
+    cluster.processes().killCluster();
+    assertThat(createBackup(2).exitCode()).isZero();
+    assertThat(verifyBackup().error()).contains("Node 1 ran again");
+    assertThat(restoreNode(2).error()).contains("Node 1 ran again");
+  }
+
+  private void checkHorizon() throws Exception {
+    CommandResult commit = commitKey("old", "--key-created-at=" + OLD_TIME);
+    assertThat(commit.exitCode()).isEqualTo(ExitCode.UNKNOWN);
+    assertThat(getField(commit, "reason")).isEqualTo("EXPIRED");
+    assertThat(commitKey("old", "--key-created-at=2020-01-01").error()).contains("UTC offset");
+    assertWithheld(http.getPath("/v1/lookup?key=old&key_created_at=" + OLD_TIME), "EXPIRED");
+    assertWithheld(
+        http.postResolve(
+            "application/json",
+            new ObjectMapper()
+                .writeValueAsString(Map.of("key", "old", "key_created_at", OLD_TIME))),
+        "EXPIRED");
+    CommandResult lookup = cluster.runClientCommand("txn", "lookup", "--key", "old", "--json");
+    assertThat(getField(lookup, "outcome")).isEqualTo("NOT_FOUND");
+    for (String horizon :
+        List.of(getField(lookup, "horizon"), http.lookupKey("old").getField("horizon"))) {
+      assertThat(Instant.parse(horizon))
+          .isCloseTo(Instant.now().minus(RETENTION), within(10, ChronoUnit.MINUTES));
+    }
+  }
+
+  private String commitWithStockProducer() throws IOException {
+    Map<String, Object> properties = cluster.createClientProperties();
+    properties.put("transactional.id", "stock");
+    try (var producer =
+        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var unused = producer.send(new ProducerRecord<>("orders", "stock"));
+      producer.commitTransaction();
+    }
+    return getField(
+        cluster.runClientCommand("txn", "latest", "--transactional-id=stock", "--json"), "handle");
+  }
+
+  private static void assertWithheld(HttpProbe.Reply reply, String expectedError)
+      throws IOException {
+    assertThat(reply.getField("error")).isEqualTo(expectedError);
+    assertThat(reply.statusCode()).isEqualTo(410);
+  }
+
+  private CommandResult commitKey(String key, String... options) {
+    return cluster.runClientCommand(
+        Stream.concat(
+                Stream.of("txn", "commit", "--json", "--key=" + key, "--record=orders:k:" + key),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private CommandResult createBackup(int nodeId) {
+    return runCommand(
+        "backup", "create", "--backup-dir=" + backup, "--data-dir=" + getDataDirectory(nodeId));
+  }
+
+  private CommandResult verifyBackup() {
+    return runCommand("backup", "verify", "--backup-dir=" + backup);
+  }
+
+  private CommandResult restoreNode(int nodeId) {
+    return runCommand(
+        "backup",
+        "restore",
+        "--backup-dir=" + backup,
+        "--node-id=" + nodeId,
+        "--data-dir=" + getDataDirectory(nodeId));
+  }
+
+  private Path getDataDirectory(int nodeId) {
+    return cluster.processes().getNode(nodeId).getDataDirectory();
+  }
+
+  private static String getField(CommandResult result, String name) throws IOException {
+    return new ObjectMapper().readTree(result.output()).path(name).asText();
+  }
+}
