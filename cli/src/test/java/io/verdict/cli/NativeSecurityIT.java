@@ -18,6 +18,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
+import io.verdict.protocol.message.ControllerMessage.Description;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.ControllerMessage.Pong;
 import io.verdict.protocol.message.CoordinatorMessage;
@@ -25,7 +26,13 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
+import io.verdict.protocol.message.GatewayMessage.AttachProducer;
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
@@ -198,11 +205,21 @@ class NativeSecurityIT {
                         new Write(groupId, id, 1, 1, 1_000, batch), WriteResponse.class)
                     .error())
             .isEqualTo(NOT_AUTHORIZED);
-        Message relayed =
-            new CoordinatorMessage.RelayCommit(new CommitTransaction(id, new int[0], null));
-        assertThat(
-                broker.exchangeRequest(relayed, CoordinatorMessage.TransactionStatus.class).error())
-            .isEqualTo(NOT_AUTHORIZED);
+        broker.exchangeRequest(new AttachProducer(Long.MAX_VALUE), Description.class);
+        byte[] commit = MessageCodec.INSTANCE.encode(new CommitTransaction(id, new int[0], null));
+        byte[] votingWrite =
+            MessageCodec.INSTANCE.encode(
+                new VotingWrite(
+                    new Write(groupId, id, 1, 1, 1_000, batch), new CommitPart(0, 1, commit)));
+        for (Forward forward :
+            List.of(
+                new Forward(GroupIds.getShardGroupId(id.shard()), commit),
+                new Forward(groupId, votingWrite))) {
+          assertThat(
+                  MessageCodec.INSTANCE.decode(
+                      broker.exchangeRequest(forward, LeaderResponse.class).message()))
+              .hasFieldOrPropertyWithValue("error", NOT_AUTHORIZED);
+        }
       }
       assertThat(producer.commitTransaction(transaction)).isInstanceOf(Committed.class);
     }

@@ -3,6 +3,8 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
@@ -14,6 +16,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class AdminSession implements ConnectionHandler, ClusterView.Listener {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** High, because a resolution has a time limit and must not be delayed by its backoff. */
+  private static final int RESEND_RATE = 10_000;
+
   final ClusterClient cluster;
 
   private final EventLoop loop;
@@ -38,7 +44,9 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
   private final EventLoop.Timer timer;
 
   /** Keyed by request id or {@link StatusKey}, with the calls that wait for the response. */
-  private final RequestTable<Object, List<Waiter>> requests;
+  private final RequestTable<Object, Target> requests;
+
+  private final RetryScheduler retries;
 
   /** They share one timeout, so the first has the earliest deadline. */
   private final Set<Call<?>> calls = new LinkedHashSet<>();
@@ -48,6 +56,9 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
 
   /** Responses about a transaction carry no request id, so equal requests share one entry. */
   record StatusKey(TransactionId transactionId, boolean needsDecision) {}
+
+  /** {@code nodeId} is NO_NODE for the leader of the request's group. */
+  private record Target(int nodeId, List<Waiter> waiters) {}
 
   private record Waiter(Call<?> call, Consumer<Message> onResponse) {}
 
@@ -83,12 +94,12 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
         Object key, int groupId, int nodeId, Message message, Consumer<Message> onResponse) {
       pendingStep = "";
       requestKeys.add(key);
-      RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+      RequestTable.Request<Target> request = requests.getRequest(key);
+      Target target = request == null ? new Target(nodeId, new ArrayList<>(1)) : request.state;
+      target.waiters().add(new Waiter(this, onResponse));
       if (request == null) {
-        request = new RequestTable.Request<>(groupId, nodeId, message, new ArrayList<>(1));
-        requests.addRequest(key, request);
+        requests.addRequest(key, groupId, message, target);
       }
-      request.state.add(new Waiter(this, onResponse));
     }
 
     void complete(@Nullable T result) {
@@ -114,10 +125,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     private void removeCall() {
       calls.remove(this);
       for (Object key : requestKeys) {
-        RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+        RequestTable.Request<Target> request = requests.getRequest(key);
         if (request != null) {
-          request.state.removeIf(waiter -> waiter.call().equals(this));
-          if (request.state.isEmpty()) {
+          request.state.waiters().removeIf(waiter -> waiter.call().equals(this));
+          if (request.state.waiters().isEmpty()) {
             requests.removeRequest(key);
           }
         }
@@ -126,9 +137,9 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
 
     private String describeWait() {
       for (Object key : requestKeys) {
-        RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+        RequestTable.Request<Target> request = requests.getRequest(key);
         if (request != null) {
-          return request.describeTarget();
+          return describeTarget(request);
         }
       }
       return pendingStep.isEmpty() ? "the metadata leader" : pendingStep;
@@ -141,7 +152,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     cluster =
         new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.CLIENT);
     cluster.addListener(this);
-    requests = new RequestTable<>(loop, cluster, config, ResendTimer.ADMIN_RESEND_RATE);
+    retries = RetryScheduler.followCluster(loop, cluster, config.createBackoff(RESEND_RATE));
+    requests = new RequestTable<>(retries, (request, cause) -> sendRequest(request));
     timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
   }
 
@@ -172,7 +184,7 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     for (Call<?> call : List.copyOf(calls)) {
       call.fail(new IllegalStateException("The admin client was closed before the call ended"));
     }
-    requests.clearRequests();
+    retries.clearRequests();
     cluster.close();
   }
 
@@ -210,7 +222,7 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
   @Override
   public void onRouteChange(int groupId) {
     if (!GroupIds.isPartition(groupId)) {
-      requests.resendToGroup(groupId);
+
       checkConditions();
     }
   }
@@ -220,17 +232,35 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     checkConditions();
   }
 
+  private boolean sendRequest(RequestTable.Request<Target> request) {
+    int groupId = request.getGroupId();
+    int nodeId = request.state.nodeId();
+    if (nodeId == NodeIdentity.NO_NODE) {
+      nodeId =
+          request.message instanceof CoordinatorMessage.Forwardable
+              ? cluster.selectResolverId(groupId)
+              : cluster.getLeaderId(groupId);
+    }
+    Connection connection = cluster.getConnection(nodeId, groupId);
+    if (connection == null || !connection.isWritable()) {
+      return false;
+    }
+    connection.send(request.message);
+    return true;
+  }
+
+  private static String describeTarget(RequestTable.Request<Target> request) {
+    return request.state.nodeId() == NodeIdentity.NO_NODE
+        ? "the leader of state log shard " + GroupIds.getShard(request.getGroupId())
+        : "node " + request.state.nodeId();
+  }
+
   private void deliverResponse(Object key, ErrorCode error, Message response) {
-    RequestTable.Request<List<Waiter>> request = requests.getRequest(key);
+    RequestTable.Request<Target> request = requests.completeRequest(key, error);
     if (request == null) {
       return;
     }
-    if (RequestTable.isRetriable(error)) {
-      requests.resendAfterBackoff(request);
-      return;
-    }
-    requests.removeRequest(key);
-    for (Waiter waiter : request.state) {
+    for (Waiter waiter : request.state.waiters()) {
       if (error == ErrorCode.NONE) {
         waiter.call().runAction(() -> waiter.onResponse().accept(response));
       } else {
@@ -239,18 +269,19 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     }
   }
 
-  private static VerdictException createFailure(ErrorCode error, RequestTable.Request<?> request) {
+  private static VerdictException createFailure(
+      ErrorCode error, RequestTable.Request<Target> request) {
     // A handle has a checksum and the cluster id, so only a rollback makes its producer unknown.
     ErrorCode cause = error == ErrorCode.UNKNOWN_PRODUCER ? ErrorCode.OUTCOME_LOST : error;
     return new VerdictException(cause, describeError(cause, request));
   }
 
-  private static String describeError(ErrorCode error, RequestTable.Request<?> request) {
+  private static String describeError(ErrorCode error, RequestTable.Request<Target> request) {
     return switch (error) {
       case EXPIRED -> Decisions.EXPIRED_DETAIL;
       case NOT_AUTHORIZED -> "No ACL allows this principal to make the request (NOT_AUTHORIZED)";
       case OUTCOME_LOST -> Decisions.LOST_DETAIL;
-      default -> "The request was rejected by " + request.describeTarget() + ": " + error;
+      default -> "The request was rejected by " + describeTarget(request) + ": " + error;
     };
   }
 

@@ -3,6 +3,7 @@ package io.verdict.client;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 import static org.apache.kafka.common.config.ConfigDef.Range.between;
 
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.transaction.Limits;
@@ -30,7 +31,7 @@ final class ClientConfig {
   /** Leaves time to deliver the outcome within the promised 10 s, even from the watchdog. */
   private static final int MAX_COMMIT_TIMEOUT_MILLIS = 9_500;
 
-  /** Also leaves time for a borrowed event loop, which has no watchdog, to lag under load. */
+  /** Also leaves time for a pause of the whole process. */
   private static final int DEFAULT_COMMIT_TIMEOUT_MILLIS = 9_000;
 
   private static final ConfigDef DEFINITION = new ConfigDef();
@@ -132,6 +133,11 @@ final class ClientConfig {
   /** Returns a property given in milliseconds. */
   long getNanos(String name) {
     return TimeUnit.MILLISECONDS.toNanos(getLong(name));
+  }
+
+  RetryScheduler.Backoff createBackoff(int resendRate) {
+    return new RetryScheduler.Backoff(
+        getNanos("retry.backoff.ms"), getNanos("retry.backoff.max.ms"), resendRate);
   }
 
   /** Instantiates and configures the class named by {@code key.serializer} or its counterpart. */

@@ -63,10 +63,6 @@ final class ClientRuntime {
     return Background.EXECUTOR;
   }
 
-  boolean ownsLoop() {
-    return ownedNetwork != null;
-  }
-
   boolean isOnLoop() {
     return Thread.currentThread().equals(loopThread);
   }
@@ -101,7 +97,7 @@ final class ClientRuntime {
         : CompletableFuture.runAsync(ownedNetwork::close, getBackgroundExecutor());
   }
 
-  /** Never initialized by a client on a borrowed loop, which starts no thread. */
+  /** Never initialized in the simulator. */
   private static final class Background {
     static final Executor EXECUTOR =
         Executors.newCachedThreadPool(

@@ -21,7 +21,13 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
   /** The application may complete or cancel this, so nothing here depends on its state. */
   final CompletableFuture<Outcome> future = new CompletableFuture<>();
 
+  /** Where the {@link AdmissionController} counts this call. The registry's lock guards it. */
+  int[] destinations = AdmissionController.NO_DESTINATIONS;
+
   private final AtomicReference<@Nullable Outcome> outcome = new AtomicReference<>();
+
+  /** Written by the event loop only; -1 without a response. */
+  private volatile long maxResponseNanos = -1;
 
   CommitCall(TransactionRegistry registry, long startNanos, long timeoutNanos) {
     this.registry = registry;
@@ -43,6 +49,16 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
 
   /** Called once, before the application learns the outcome. */
   void releaseResources() {}
+
+  final void recordResponseTime(long responseNanos) {
+    if (responseNanos > maxResponseNanos) {
+      maxResponseNanos = responseNanos;
+    }
+  }
+
+  final long getMaxResponseNanos() {
+    return maxResponseNanos;
+  }
 
   final boolean isDone() {
     return outcome.get() != null;
@@ -76,7 +92,7 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
     if (earlier != null) {
       return earlier;
     }
-    registry.removeCall(this, proposed);
+    registry.removeCall(this);
     releaseResources();
     future.complete(proposed);
     return proposed;

@@ -1,7 +1,7 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.net.EventLoop;
@@ -17,7 +17,7 @@ final class EpochKeeper {
   private static final int NONE = -1;
 
   private final EventLoop loop;
-  private final ClusterView view;
+  private final GatewayClient view;
   private final TransactionRegistry registry;
   private final int shardCount;
   private final @Nullable String transactionalId;
@@ -34,7 +34,7 @@ final class EpochKeeper {
   /** {@code onOpenResult} receives NONE after each new epoch, or the error that ended an open. */
   EpochKeeper(
       EventLoop loop,
-      ClusterView view,
+      GatewayClient view,
       ClientConfig config,
       TransactionRegistry registry,
       int shardCount,
@@ -45,7 +45,7 @@ final class EpochKeeper {
     this.shardCount = shardCount;
     this.onOpenResult = onOpenResult;
     transactionalId = config.getTransactionalId();
-    openRequests = new RequestTable<>(loop, view, config, ResendTimer.PRODUCER_RESEND_RATE);
+    openRequests = view.createRequestTable();
   }
 
   void openEpoch() {
@@ -59,8 +59,7 @@ final class EpochKeeper {
     CoordinatorMessage.OpenProducer message =
         new CoordinatorMessage.OpenProducer(
             requestId, shard, transactionalId, previousProducerId, previousEpoch);
-    openRequests.addRequest(
-        requestId, new RequestTable.Request<>(GroupIds.getShardGroupId(shard), message, shard));
+    openRequests.addRequest(requestId, GroupIds.getShardGroupId(shard), message, shard);
   }
 
   /**
@@ -82,15 +81,10 @@ final class EpochKeeper {
   }
 
   void receiveResponse(CoordinatorMessage.OpenProducerResponse response) {
-    RequestTable.Request<Integer> request = openRequests.getRequest(response.requestId());
-    if (request == null) {
+    if (openRequests.completeRequest(response.requestId(), response.error()) == null) {
       return;
     }
-    if (RequestTable.isRetriable(response.error())) {
-      openRequests.resendAfterBackoff(request);
-      return;
-    }
-    openRequests.clearRequests();
+
     if (producerId == NONE && response.error() == ErrorCode.PRODUCER_FENCED) {
       // A new instance replaces whichever epoch exists while its open call is in progress.
       if (response.namesLatestEpoch()) {
@@ -115,10 +109,6 @@ final class EpochKeeper {
     onOpenResult.accept(response.error());
   }
 
-  void resendToGroup(int groupId) {
-    openRequests.resendToGroup(groupId);
-  }
-
   void advanceTime(long nowNanos) {
     if (producerId != NONE && !fenced && nowNanos - lastRefreshNanos >= REFRESH_INTERVAL_NANOS) {
       lastRefreshNanos = nowNanos;
@@ -131,7 +121,6 @@ final class EpochKeeper {
   }
 
   void closeEpoch() {
-    openRequests.clearRequests();
     if (producerId != NONE && !fenced) {
       view.sendToLeader(
           GroupIds.getShardGroupId(Shards.getHomeShard(producerId, shardCount)),

@@ -1,29 +1,26 @@
 package io.verdict.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
-import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.OffsetsTopic;
-import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Limits;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers transactions' consumer offsets to the group coordinators, until each write is
  * acknowledged or its transaction is aborted. Confined to the event loop.
  */
 final class OffsetSender {
-  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop loop;
-  private final ClusterView view;
+  private final GatewayClient view;
   private final Listener listener;
 
   /** By request id. A write stays here until its transaction has an outcome. */
@@ -39,12 +36,12 @@ final class OffsetSender {
     void onOffsetsFailed(Transaction transaction, String detail);
   }
 
-  private static final class OffsetWrite {
+  private final class OffsetWrite extends RetryScheduler.Request {
     final long requestId;
     final Transaction transaction;
     final GroupOffsets offsets;
     int groupId = OffsetsTopic.NO_PARTITION;
-    long resendNanos;
+
     boolean isAcknowledged;
 
     OffsetWrite(long requestId, Transaction transaction, GroupOffsets offsets) {
@@ -53,12 +50,22 @@ final class OffsetSender {
       this.offsets = offsets;
     }
 
+    @Override
+    public int getGroupId() {
+      return groupId;
+    }
+
+    @Override
+    protected boolean sendRequest(RetryScheduler.Cause cause) {
+      return !isPending() || sendWrite(this, cause);
+    }
+
     boolean isPending() {
       return !isAcknowledged && transaction.getOutcome() == null;
     }
   }
 
-  OffsetSender(EventLoop loop, ClusterView view, Listener listener) {
+  OffsetSender(EventLoop loop, GatewayClient view, Listener listener) {
     this.loop = loop;
     this.view = view;
     this.listener = listener;
@@ -85,7 +92,7 @@ final class OffsetSender {
     }
     OffsetWrite write = new OffsetWrite(nextRequestId++, transaction, offsets);
     writes.put(write.requestId, write);
-    sendWrite(write);
+    view.retries.startRequest(write);
   }
 
   void receiveResponse(WriteOffsetsResponse response) {
@@ -95,10 +102,11 @@ final class OffsetSender {
     }
     if (response.error() == ErrorCode.NONE) {
       write.isAcknowledged = true;
+      view.retries.removeRequest(write);
       listener.onOffsetsAcknowledged(write.transaction);
-    } else if (RequestTable.isRetriable(response.error())) {
+    } else if (RetryScheduler.isRetriable(response.error())) {
       write.transaction.lastError = response.error();
-      write.resendNanos = loop.getMonotonicNanos();
+      view.retries.resendAfterBackoff(write);
     } else {
       listener.onOffsetsFailed(
           write.transaction,
@@ -107,59 +115,42 @@ final class OffsetSender {
     }
   }
 
-  void resendToGroup(int groupId) {
-    resendWrites(write -> write.groupId == groupId);
-  }
-
-  /** Resends what is due, so the interval between calls is the backoff after a refusal. */
-  void advanceTime(long nowNanos) {
-    resendWrites(write -> nowNanos >= write.resendNanos);
-  }
-
-  private void resendWrites(Predicate<OffsetWrite> condition) {
-    removeDecidedWrites();
-    for (OffsetWrite write : writes.values()) {
-      if (write.isPending() && condition.test(write)) {
-        sendWrite(write);
+  void removeDecidedWrites() {
+    for (Iterator<OffsetWrite> iterator = writes.values().iterator(); iterator.hasNext(); ) {
+      OffsetWrite write = iterator.next();
+      if (write.transaction.getOutcome() != null) {
+        view.retries.removeRequest(write);
+        iterator.remove();
       }
     }
   }
 
-  private void removeDecidedWrites() {
-    writes.values().removeIf(write -> write.transaction.getOutcome() != null);
-  }
-
-  private void sendWrite(OffsetWrite write) {
+  private boolean sendWrite(OffsetWrite write, RetryScheduler.Cause cause) {
     Transaction transaction = write.transaction;
-    long nowNanos = loop.getMonotonicNanos();
-    write.resendNanos = nowNanos;
     write.groupId =
         OffsetsTopic.findPartition(view.getMetadata(), write.offsets.member().groupId());
-    Connection connection;
     if (write.groupId == OffsetsTopic.NO_PARTITION) {
-      connection = connectToAnyBroker();
-    } else {
-      connection = view.getConnection(view.getLeaderId(write.groupId), write.groupId);
+      write.groupId = findAnyPartition();
+    } else if (transaction.progress.participants.size() < Limits.MAX_PARTITIONS_PER_TRANSACTION) {
       // A participant that is left out inquires about the outcome instead.
-      if (transaction.progress.participants.size() < Limits.MAX_PARTITIONS_PER_TRANSACTION) {
-        transaction.progress.participants.add(write.groupId);
-      }
+      transaction.progress.participants.add(write.groupId);
     }
-    if (connection != null && connection.isWritable()) {
-      long remainingMillis = TimeUnit.NANOSECONDS.toMillis(transaction.deadlineNanos - nowNanos);
-      connection.send(
-          write.offsets.createRequest(
-              write.requestId, transaction.id, (int) Math.max(remainingMillis, 1)));
-      write.resendNanos = nowNanos + RESEND_NANOS;
-    }
+    long remainingMillis =
+        NANOSECONDS.toMillis(transaction.deadlineNanos - loop.getMonotonicNanos());
+    return write.groupId != OffsetsTopic.NO_PARTITION
+        && view.sendRequest(
+            write.groupId,
+            write.offsets.createRequest(
+                write.requestId, transaction.id, (int) Math.max(remainingMillis, 1)),
+            cause);
   }
 
-  /** Any broker creates the offsets topic when it receives offsets. */
-  private @Nullable Connection connectToAnyBroker() {
-    return view.getMetadata().getBrokers().stream()
-        .filter(BrokerMetadata::alive)
+  /** Any partition's leader creates the offsets topic when it receives offsets. */
+  private int findAnyPartition() {
+    return view.getMetadata().getPartitions().stream()
+        .mapToInt(PartitionMetadata::groupId)
+        .filter(view::hasQuorum)
         .findFirst()
-        .map(broker -> view.getConnection(broker.nodeId(), GroupIds.METADATA))
-        .orElse(null);
+        .orElse(OffsetsTopic.NO_PARTITION);
   }
 }

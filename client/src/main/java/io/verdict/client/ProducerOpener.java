@@ -1,25 +1,20 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterClient;
-import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Discovers the cluster and starts a {@link ProducerSession}. Confined to the event loop. */
-final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
+final class ProducerOpener implements GatewayClient.Listener {
   private final EventLoop loop;
   private final ClientConfig config;
   private final BatchEncoder encoder;
   private final CompletableFuture<ProducerSession> opened;
-  private final ClusterClient cluster;
+  private final GatewayClient cluster;
   private @Nullable ProducerSession session;
 
   /** The active time at which a server first answered or failed, or a recent one until then. */
@@ -34,9 +29,7 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
     this.config = config;
     this.encoder = encoder;
     this.opened = opened;
-    cluster =
-        new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.PRODUCER);
-    cluster.addListener(this);
+    cluster = new GatewayClient(loop, config, this);
   }
 
   /** May be called from any thread. A failed open leaves nothing running on {@code loop}. */
@@ -45,13 +38,6 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
     CompletableFuture<ProducerSession> opened = new CompletableFuture<>();
     loop.execute(() -> new ProducerOpener(loop, config, encoder, opened).startTimeout());
     return opened;
-  }
-
-  @Override
-  public void onMessage(Connection connection, Message message) {
-    if (session != null) {
-      session.receiveMessage(message);
-    }
   }
 
   @Override
@@ -107,6 +93,14 @@ final class ProducerOpener implements ConnectionHandler, ClusterView.Listener {
       opened.completeExceptionally(
           new VerdictException(
               ErrorCode.DISK_FULL, "No majority of the controllers had free disk space" + suffix));
+      return;
+    }
+    if (cluster.getMetadata().getVersion() > 0 && !cluster.isClusterUpgraded()) {
+      opened.completeExceptionally(
+          new VerdictException(
+              ErrorCode.TIMED_OUT,
+              "Upgrade all nodes before the producers: the cluster did not reach version 2"
+                  + suffix));
       return;
     }
     opened.completeExceptionally(

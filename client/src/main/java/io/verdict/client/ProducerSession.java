@@ -1,11 +1,10 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterClient;
-import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
@@ -15,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** A producer's life cycle and event dispatch. Confined to the event loop. */
-final class ProducerSession implements ClusterView.Listener {
+final class ProducerSession implements GatewayClient.Listener {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** How long a close waits for the shards to record aborts, which only releases readers sooner. */
@@ -28,7 +27,7 @@ final class ProducerSession implements ClusterView.Listener {
   final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private final EventLoop loop;
-  private final ClusterClient cluster;
+  private final GatewayClient cluster;
   private final int shardCount;
   private final EpochKeeper epochKeeper;
   private final EventLoop.Timer timer;
@@ -41,7 +40,7 @@ final class ProducerSession implements ClusterView.Listener {
   /** Requests an epoch, and completes {@code opened} when transactions can begin. */
   ProducerSession(
       EventLoop loop,
-      ClusterClient cluster,
+      GatewayClient cluster,
       ClusterDescription description,
       ClientConfig config,
       BatchEncoder encoder,
@@ -53,14 +52,17 @@ final class ProducerSession implements ClusterView.Listener {
     registry = new TransactionRegistry(loop, config, description.clusterId(), shardCount);
     epochKeeper =
         new EpochKeeper(loop, cluster, config, registry, shardCount, this::receiveOpenResult);
-    driver = new TransactionDriver(loop, cluster, config, encoder, registry, epochKeeper);
+    driver = new TransactionDriver(loop, cluster, encoder, registry, epochKeeper);
     timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
-    cluster.addListener(this);
+    cluster.setListener(this);
     epochKeeper.openEpoch();
   }
 
-  void receiveMessage(Message message) {
-    if (message instanceof BrokerMessage.WriteResponse response) {
+  @Override
+  public void onResponse(Message message) {
+    if (message instanceof WritesAcknowledged acknowledgement) {
+      driver.decisions.receiveAcknowledgement(acknowledgement);
+    } else if (message instanceof BrokerMessage.WriteResponse response) {
       driver.receiveWriteResponse(response);
     } else if (message instanceof BrokerMessage.WriteOffsetsResponse response) {
       driver.receiveOffsetsResponse(response);
@@ -69,8 +71,7 @@ final class ProducerSession implements ClusterView.Listener {
       advanceClose();
     } else if (message instanceof CoordinatorMessage.OpenProducerResponse response) {
       epochKeeper.receiveResponse(response);
-    } else if (message instanceof CoordinatorMessage.RelayAdvice advice) {
-      driver.commitRouter.receiveAdvice(advice);
+
     } else if (message instanceof CoordinatorMessage.KeyCoverageReport report) {
       driver.closedKeys.receiveReport(report);
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
@@ -79,17 +80,18 @@ final class ProducerSession implements ClusterView.Listener {
   }
 
   @Override
-  public void onRouteChange(int groupId) {
-    driver.resendToGroup(groupId);
-    if (!GroupIds.isPartition(groupId)) {
-      epochKeeper.resendToGroup(groupId);
-      reportQuorums();
-      driver.retryCalls();
-    }
+  public void onRouteChange() {
+    driver.applyRouteChange();
+  }
+
+  @Override
+  public void onQuorumEvidence() {
+    reportQuorums();
   }
 
   @Override
   public void onMetadataChange(int[] changedGroupIds) {
+    registry.setTiming(cluster.getTiming());
     driver.applyMetadataChange(changedGroupIds);
     reportQuorums();
   }
@@ -137,10 +139,12 @@ final class ProducerSession implements ClusterView.Listener {
       int groupId = GroupIds.getShardGroupId(shard);
       registry.reportShard(
           shard, cluster.getQuorumExpiryNanos(groupId), cluster.isDiskFull(groupId));
-      unavailableCount += cluster.hasQuorum(groupId) ? 0 : 1;
-    }
-    if (opened.isDone() && 2 * unavailableCount > shardCount) {
-      registry.recordOutage();
+      if (!cluster.hasQuorum(groupId)) {
+        unavailableCount++;
+        if (opened.isDone()) {
+          registry.recordOutage(shard);
+        }
+      }
     }
     if (hasEpoch && cluster.getMetadata().getVersion() > 0 && unavailableCount == 0) {
       opened.complete(this);

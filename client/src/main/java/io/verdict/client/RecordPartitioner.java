@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
@@ -18,12 +17,18 @@ final class RecordPartitioner {
   /** Keeps a retransmission, and the memory that a broker needs for it, moderate. */
   private static final int TARGET_BATCH_BYTES = Limits.MAX_BATCH_BYTES / 4;
 
-  private final ClusterView view;
+  private final GatewayClient view;
+  private final BrokerDestinations destinations;
   private final BatchEncoder encoder;
   private final long placementSeed;
 
-  RecordPartitioner(ClusterView view, BatchEncoder encoder, RandomGenerator random) {
+  RecordPartitioner(
+      GatewayClient view,
+      BrokerDestinations destinations,
+      BatchEncoder encoder,
+      RandomGenerator random) {
     this.view = view;
+    this.destinations = destinations;
     this.encoder = encoder;
     placementSeed = random.nextInt(Integer.MAX_VALUE);
   }
@@ -108,17 +113,15 @@ final class RecordPartitioner {
 
   private int selectGroupId(Transaction transaction, SerializedRecord record) {
     int[] groupIds = Objects.requireNonNull(view.getMetadata().getTopic(record.topic())).groupIds();
-    if (record.partition() != SerializedRecord.NONE) {
-      return groupIds[record.partition()];
+    int partition = record.selectPartition(groupIds.length);
+    if (partition != SerializedRecord.NONE) {
+      return groupIds[partition];
     }
-    if (record.keyHash() != SerializedRecord.NONE) {
-      return groupIds[record.keyHash() % groupIds.length];
-    }
-    // A transaction's records without a key share one partition, preferably one with a quorum.
+    // A transaction's records without a key share one partition, preferably an available one.
     long first = placementSeed + transaction.id.shard() + transaction.id.sequence();
     for (long index = first; index < first + groupIds.length; index++) {
       int groupId = groupIds[Math.floorMod(index, groupIds.length)];
-      if (view.hasQuorum(groupId)) {
+      if (view.hasQuorum(groupId) && !destinations.isLeaderSaturated(groupId)) {
         return groupId;
       }
     }

@@ -65,6 +65,11 @@ record SerializedRecord(String topic, int partition, int keyHash, long timestamp
         body.array());
   }
 
+  /** Returns the chosen partition, or else that of the key, or else {@link #NONE}. */
+  int selectPartition(int partitionCount) {
+    return partition != NONE || keyHash == NONE ? partition : keyHash % partitionCount;
+  }
+
   /** Returns the share of {@code buffer.memory} that this record takes. */
   int getMemoryBytes() {
     return body.length + OVERHEAD_BYTES;

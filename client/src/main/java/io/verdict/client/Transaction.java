@@ -99,7 +99,9 @@ public final class Transaction {
   /** Describes what a commit call is waiting for. */
   String describeWait() {
     synchronized (lock) {
-      return (commitSent ? "the decision of shard " + id.shard() : "the partition leaders")
+      return (commitSent
+              ? "the partitions' votes or the decision of shard " + id.shard()
+              : "the partition leaders")
           + (lastError == ErrorCode.NONE ? "" : "; last error: " + lastError);
     }
   }

@@ -11,6 +11,11 @@ final class TransactionCommitCall extends CommitCall {
     this.transaction = transaction;
   }
 
+  /** Returns whether only the time remains in which the shard can turn a timeout into an abort. */
+  boolean isAboutToExpire(long nowNanos) {
+    return deadlineNanos - nowNanos <= (deadlineNanos - startNanos) / 8;
+  }
+
   @Override
   Outcome giveUp(Unknown.Reason reason, String detail) {
     transaction.abortLocally(toAbortReason(reason), detail);

@@ -1,14 +1,13 @@
 package io.verdict.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
-import io.verdict.protocol.message.Message;
-import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +38,14 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   private static final int MAX_REMEMBERED_MISSING_PARTITIONS = 1_000;
 
   private final EventLoop loop;
-  private final ClusterClient view;
+  private final GatewayClient view;
   private final TransactionRegistry registry;
   private final EpochKeeper epochKeeper;
   private final RecordPartitioner partitioner;
   private final WriteSender writeSender;
   private final OffsetSender offsetSender;
-  private final RequestTable<TransactionId, Transaction> decisionRequests;
-  final CommitRouter commitRouter;
+  final DecisionSender decisions;
+  final BrokerDestinations destinations;
   final ClosedKeyReporter closedKeys;
 
   /** Flushes in call order, behind one that waits for metadata. */
@@ -72,8 +72,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   TransactionDriver(
       EventLoop loop,
-      ClusterClient view,
-      ClientConfig config,
+      GatewayClient view,
       BatchEncoder encoder,
       TransactionRegistry registry,
       EpochKeeper epochKeeper) {
@@ -81,12 +80,12 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     this.view = view;
     this.registry = registry;
     this.epochKeeper = epochKeeper;
-    partitioner = new RecordPartitioner(view, encoder, loop.getRandom());
-    writeSender = new WriteSender(loop, view, config, this);
+    destinations = new BrokerDestinations(view, registry);
+    partitioner = new RecordPartitioner(view, destinations, encoder, loop.getRandom());
+    writeSender = new WriteSender(loop, view, this);
     offsetSender = new OffsetSender(loop, view, this);
-    decisionRequests = new RequestTable<>(loop, view, config, ResendTimer.PRODUCER_RESEND_RATE);
-    commitRouter = new CommitRouter(loop, view, decisionRequests);
-    closedKeys = new ClosedKeyReporter(loop, view, config);
+    decisions = new DecisionSender(loop, view, writeSender);
+    closedKeys = new ClosedKeyReporter(loop, view);
   }
 
   void addFlush(Flush flush) {
@@ -108,37 +107,35 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   }
 
   void receiveStatus(CoordinatorMessage.TransactionStatus status) {
-    RequestTable.Request<Transaction> request = decisionRequests.getRequest(status.transactionId());
-    if (request == null) {
+    Transaction transaction = decisions.getTransaction(status.transactionId());
+    if (transaction == null) {
       return;
     }
-    Transaction transaction = request.state;
     Decision decision = status.decision();
     if (decision != null) {
       registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
-      registry.recordResponse(request.routeNanos);
+      decisions.finishRequest(transaction);
       if (decision.isCommitted()) {
-        view.recordCommit(request.groupId, transaction.progress.commitRequestNanos);
-        // The next tick may be late on a loop that the application saturates.
-        registry.reportShard(
-            transaction.id.shard(),
-            view.getQuorumExpiryNanos(request.groupId),
-            view.isDiskFull(request.groupId));
+        int shard = transaction.id.shard();
+        view.recordQuorum(shard, transaction.progress.commitRequestNanos);
+        // The next probe may be late on a loop that the application saturates.
+        int groupId = GroupIds.getShardGroupId(shard);
+        registry.reportShard(shard, view.getQuorumExpiryNanos(groupId), view.isDiskFull(groupId));
       }
       applyDecision(transaction, decision);
     } else if (status.error() == ErrorCode.DISK_FULL && !transaction.progress.abortSent) {
       // A full shard still decides aborts. An earlier copy of the commit request may have won.
-      requestAbort(transaction, AbortReason.WRITE_FAILED);
-    } else if (status.error() == ErrorCode.NONE || RequestTable.isRetriable(status.error())) {
+      decisions.sendAbort(transaction, AbortReason.WRITE_FAILED);
+    } else if (status.error() == ErrorCode.NONE || RetryScheduler.isRetriable(status.error())) {
       transaction.lastError = status.error();
-      decisionRequests.resendAfterBackoff(request);
+      decisions.resendAfterBackoff(transaction);
     } else {
       // The shard will never accept this request; an earlier copy of it may still have committed.
       boolean wasAbort = transaction.progress.abortSent;
       if (wasAbort) {
         finishTransaction(transaction);
       } else {
-        requestAbort(transaction, AbortReason.WRITE_FAILED);
+        decisions.sendAbort(transaction, AbortReason.WRITE_FAILED);
       }
       CommitCall call = transaction.getCommitCall();
       if (call != null) {
@@ -150,19 +147,14 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     }
   }
 
-  void resendToGroup(int groupId) {
-    if (GroupIds.isPartition(groupId)) {
-      writeSender.resendToGroup(groupId);
-      offsetSender.resendToGroup(groupId);
-      commitRouter.resendRelayedCommits(groupId);
-      lastPingNanos = 0;
-    } else {
-      decisionRequests.resendToGroup(groupId);
-      closedKeys.resendToGroup(groupId);
-    }
+  /** A new leader, or a leader behind a new gateway, must soon hear from this producer. */
+  void applyRouteChange() {
+    lastPingNanos = 0;
+    retryCalls();
   }
 
   void applyMetadataChange(int[] changedGroupIds) {
+    destinations.discardCopy();
     for (int groupId : changedGroupIds) {
       writeSender.checkPartition(groupId);
     }
@@ -184,7 +176,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       lastPingNanos = nowNanos;
       pingBrokers(transactions, nowNanos);
     }
-    offsetSender.advanceTime(nowNanos);
+    offsetSender.removeDecidedWrites();
     closedKeys.removeEndedCalls();
     processFlushes();
     retryCalls();
@@ -196,17 +188,14 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     }
   }
 
-  /** Stops all resending. Transactions that are still open must have been aborted. */
+  /** Fails the waiting flushes. Transactions that are still open must have been aborted. */
   void close() {
     processFlushes();
-    writeSender.close();
-    decisionRequests.clearRequests();
-    closedKeys.removeEndedCalls();
   }
 
   @Override
   public void onWriteAcknowledged(Write write, long baseOffset) {
-    registry.recordResponse(write.routeNanos);
+    decisions.recordResponseTime(write.transaction, loop.getMonotonicNanos() - write.routeNanos);
     write.transaction.progress.setPositions(write, baseOffset);
     write.transaction.progress.pendingWriteCount--;
     advanceTransaction(write.transaction);
@@ -267,9 +256,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
             transaction,
             Unknown.Reason.REJECTED,
             "A topic with flushed records of the transaction was deleted");
-      } else if (transaction.keyCreationTime != null
-          && view.getMetadata().getClusterVersion() < Versions.V2) {
-        failWrite(transaction, Unknown.Reason.REJECTED, KeyCalls.VERSION_ERROR);
+
       } else if (!epochKeeper.isCurrentEpoch(transaction.id)) {
         abortTransaction(transaction, AbortReason.FENCED, "The producer's epoch was closed");
       } else {
@@ -319,6 +306,10 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     List<Write> writes = partitioner.createWrites(transaction, flush.records());
     if (!addParticipants(transaction, writes)) {
       return;
+    }
+    if (flush.commit()) {
+      destinations.addCall(requireNonNull(transaction.getCommitCall()), writes);
+      decisions.attachCommit(transaction, writes);
     }
     for (Write write : writes) {
       progress.writes.add(write);
@@ -378,8 +369,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     long nowNanos = loop.getMonotonicNanos();
     checkDeadlines(transaction, nowNanos);
     if (progress.commitRequested && transaction.markCommitSent()) {
-      progress.commitRequestNanos = nowNanos;
-      commitRouter.sendCommit(transaction);
+      decisions.sendCommit(transaction);
     }
     completeFlushes(transaction);
   }
@@ -396,7 +386,31 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       propagateAbort(transaction, aborted, null);
     } else if (callEnded && !transaction.progress.abortSent && !transaction.progress.finished) {
       // Nobody waits for the commit any more, so ask only for a decision.
-      requestAbort(transaction, AbortReason.TIMED_OUT);
+      decisions.sendAbort(transaction, AbortReason.TIMED_OUT);
+    } else if (nowNanos >= transaction.deadlineNanos
+        || (call instanceof TransactionCommitCall single && single.isAboutToExpire(nowNanos))) {
+      withdrawCommit(
+          transaction,
+          AbortReason.TIMED_OUT,
+          null,
+          "A timeout elapsed while waiting for " + transaction.describeWait());
+    }
+  }
+
+  /**
+   * Has the shard abort a commit that may lack votes. If it had them all, the answer is a commit.
+   */
+  private void withdrawCommit(
+      Transaction transaction,
+      AbortReason reason,
+      Unknown.@Nullable Reason failure,
+      String detail) {
+    TransactionProgress progress = transaction.progress;
+    if (!progress.votingWrites.isEmpty() && !progress.abortSent) {
+      progress.abortCause =
+          new TransactionProgress.AbortCause(
+              new Aborted(transaction.getHandle(), reason, null, detail), failure);
+      decisions.sendAbort(transaction, reason);
     }
   }
 
@@ -412,6 +426,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     transaction.abortLocally(reason, detail);
     if (transaction.getOutcome() instanceof Aborted aborted) {
       propagateAbort(transaction, aborted, failure);
+    } else {
+      withdrawCommit(transaction, reason, failure, detail);
     }
   }
 
@@ -420,9 +436,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       Transaction transaction, Aborted aborted, Unknown.@Nullable Reason failure) {
     TransactionProgress progress = transaction.progress;
     if (!progress.abortSent && !progress.finished) {
-      progress.writes.forEach(writeSender::abandonWrite);
-      progress.writes.clear();
-      requestAbort(transaction, aborted.reason());
+
+      decisions.sendAbort(transaction, aborted.reason());
     }
     completeFlushes(transaction);
     CommitCall call = transaction.getCommitCall();
@@ -446,21 +461,15 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     futures.clear();
   }
 
-  private void requestAbort(Transaction transaction, AbortReason reason) {
-    transaction.progress.abortSent = true;
-    Message request =
-        new CoordinatorMessage.AbortTransaction(
-            transaction.id, transaction.progress.getParticipantGroupIds(), reason);
-    int groupId = GroupIds.getShardGroupId(transaction.id.shard());
-    decisionRequests.addRequest(
-        transaction.id, new RequestTable.Request<>(groupId, request, transaction));
-  }
-
   private void applyDecision(Transaction transaction, Decision decision) {
     FinalOutcome outcome =
         decision.isCommitted()
             ? new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions())
             : Decisions.toOutcome(transaction.getHandle(), decision);
+    TransactionProgress.AbortCause cause = transaction.progress.abortCause;
+    if (cause != null && cause.outcome().reason() == decision.abortReason()) {
+      outcome = cause.outcome();
+    }
     transaction.setOutcome(outcome);
     finishTransaction(transaction);
     if (decision.abortReason() == AbortReason.FENCED) {
@@ -475,7 +484,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       closedKeys.addCall(keyedCall, transaction.id.shard());
       return;
     }
-    call.receiveOutcome(outcome, null);
+    call.receiveOutcome(outcome, cause == null ? null : cause.failure());
     if (!call.isDone() && call instanceof KeyedCommitCall keyedCall) {
       // Later attempts wait for the next tick, so that a lasting failure causes no busy loop.
       if (keyedCall.getAttemptCount() == 1) {
@@ -488,7 +497,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   private void finishTransaction(Transaction transaction) {
     transaction.progress.finished = true;
-    decisionRequests.removeRequest(transaction.id);
+    decisions.finishRequest(transaction);
     registry.removeTransaction(transaction);
   }
 
@@ -515,20 +524,20 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   /** A write counts as a ping, so only transactions that stay open need one. */
   private void pingBrokers(List<Transaction> transactions, long nowNanos) {
-    Set<Connection> pingedConnections = new HashSet<>();
+    IntHashSet groupIds = new IntHashSet();
+    TransactionId id = null;
     for (Transaction transaction : transactions) {
-      TransactionId id = transaction.id;
-      if (nowNanos - transaction.progress.firstWriteNanos < FIRST_PING_NANOS
-          || transaction.progress.abortSent
-          || !epochKeeper.isCurrentEpoch(id)) {
-        continue;
+      if (nowNanos - transaction.progress.firstWriteNanos >= FIRST_PING_NANOS
+          && !transaction.progress.abortSent
+          && epochKeeper.isCurrentEpoch(transaction.id)) {
+        groupIds.addAll(transaction.progress.participants);
+        id = transaction.id;
       }
-      for (int groupId : transaction.progress.getParticipantGroupIds()) {
-        Connection connection = view.getConnection(view.getLeaderId(groupId), groupId);
-        if (connection != null && pingedConnections.add(connection)) {
-          connection.send(new BrokerMessage.ProducerPing(id.producerId(), id.epoch()));
-        }
-      }
+    }
+    if (id != null) {
+      view.sendToLeaders(
+          groupIds.stream().mapToInt(Integer::intValue).toArray(),
+          new BrokerMessage.ProducerPing(id.producerId(), id.epoch()));
     }
   }
 }

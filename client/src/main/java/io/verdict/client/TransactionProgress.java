@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a transaction has sent, and what has been acknowledged. Confined to the event loop. */
 final class TransactionProgress {
+  /**
+   * What the application learns if the shard confirms an abort; see {@link
+   * CommitCall#receiveOutcome}.
+   */
+  record AbortCause(Aborted outcome, Unknown.@Nullable Reason failure) {}
+
   final IntHashSet participants = new IntHashSet(8);
 
   /** The writes since the last time that none was pending. */
@@ -19,8 +25,14 @@ final class TransactionProgress {
 
   int pendingWriteCount;
 
-  /** The partition whose leader relayed the commit request, or -1. */
-  int relayGroupId = -1;
+  /** The writes that carry the commit request, until the shard acknowledges them. */
+  List<Write> votingWrites = List.of();
+
+  /** The latest route change of an acknowledged voting write. */
+  long lastVoteRouteNanos;
+
+  /** Why an abort was requested after the commit request, or null. */
+  @Nullable AbortCause abortCause;
 
   /** The buffer memory of the records in {@link #writes}. */
   long pendingBytes;

@@ -4,6 +4,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Shards;
@@ -36,7 +37,7 @@ final class TransactionRegistry {
   private static final RefusedException FENCED_REFUSAL =
       new RefusedException(
           Unknown.Reason.FENCED, "Another producer has opened the same transactional.id");
-  private static final RefusedException CONGESTION_REFUSAL =
+  static final RefusedException CONGESTION_REFUSAL =
       new RefusedException(
           Unknown.Reason.OVERLOADED,
           "Commit calls are arriving faster than the cluster completes them");
@@ -59,8 +60,7 @@ final class TransactionRegistry {
 
   private final Set<CommitCall> calls = new LinkedHashSet<>();
 
-  private final CongestionDetector congestion = new CongestionDetector();
-  private final AdmissionWindow window = new AdmissionWindow();
+  private final AdmissionController admission = new AdmissionController();
   private final long[] nextSequences;
   private volatile long producerId;
   private int epoch;
@@ -83,7 +83,7 @@ final class TransactionRegistry {
             "The producer is at its limit of max.in.flight.transactions=" + maxInFlightCount);
     noQuorumRefusals =
         createShardRefusals(
-            Unknown.Reason.NO_QUORUM, "State log shard %d has shown no quorum in the last 2 s");
+            Unknown.Reason.NO_QUORUM, "State log shard %d has shown no quorum recently");
     diskFullRefusals =
         createShardRefusals(
             Unknown.Reason.DISK_FULL, "No majority of state log shard %d has free disk space");
@@ -95,22 +95,28 @@ final class TransactionRegistry {
     synchronized (this) {
       int shard = selectShard(key);
       throwIfRefused(findOutage(shard));
-      throwIfRefused(findOverload());
+      throwIfRefused(findOverload(shard));
+      if (admission.isAnyBrokerSaturated(clock.getMonotonicNanos())) {
+        throw CONGESTION_REFUSAL;
+      }
       return addTransaction(shard, key, deadlineNanos);
     }
   }
 
   /** Returns why a call with {@code key} would be refused now, or null. It reserves nothing. */
   @Nullable RefusedException findRefusal(String key) {
-    RefusedException outage = findOutage(getKeyShard(key));
-    return outage != null ? outage : findOverload();
+    int shard = getKeyShard(key);
+    RefusedException outage = findOutage(shard);
+    return outage != null ? outage : findOverload(shard);
   }
 
   /** Admits {@code call} and begins its first attempt, or does neither. */
   synchronized Transaction beginFirstAttempt(KeyedCommitCall call) {
-    Transaction attempt = beginTransaction(call.handle.key(), call.getAttemptDeadlineNanos());
-    calls.add(call);
-    return attempt;
+    int shard = getKeyShard(call.handle.key());
+    throwIfRefused(findOutage(shard));
+    throwIfRefused(findOverload(shard));
+    addCall(call, shard);
+    return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
   }
 
   /** Begins a further attempt in the slot that {@code call} has held since its first. */
@@ -129,34 +135,62 @@ final class TransactionRegistry {
   }
 
   /** Returns false if the producer is closed. */
-  synchronized boolean addCall(CommitCall call) {
-    return !closed && calls.add(call);
+  synchronized boolean addCall(CommitCall call, int shard) {
+    if (!closed) {
+      calls.add(call);
+      call.destinations = new int[] {AdmissionController.getShardDestination(shard)};
+      admission.addCall(call.destinations[0]);
+    }
+    return !closed;
   }
 
-  synchronized void removeCall(CommitCall call, Outcome outcome) {
+  /** Counts {@code call} at the brokers of its first attempt. Returns whether any has a limit. */
+  synchronized boolean addDestinations(CommitCall call, int[] brokerDestinations) {
+    if (call.destinations.length == 1) {
+      Arrays.sort(brokerDestinations);
+      int[] destinations = Arrays.copyOf(call.destinations, 1 + brokerDestinations.length);
+      int count = 1;
+      for (int destination : brokerDestinations) {
+        if (destination != destinations[count - 1]) {
+          destinations[count++] = destination;
+          admission.addCall(destination);
+        }
+      }
+      call.destinations =
+          count == destinations.length ? destinations : Arrays.copyOf(destinations, count);
+    }
+    return admission.hasBrokerLimit(clock.getMonotonicNanos());
+  }
+
+  synchronized void removeCall(CommitCall call) {
     if (!calls.remove(call)) {
       return;
     }
     long nowNanos = clock.getMonotonicNanos();
-    congestion.recordCompletion(nowNanos);
-    if (!(outcome instanceof Unknown unknown)) {
-      window.recordSuccess(call.startNanos);
-    } else if (unknown.reason() == Unknown.Reason.TIMED_OUT
-        || unknown.reason() == Unknown.Reason.NO_QUORUM) {
-      window.recordFailure(nowNanos);
+    long responseNanos =
+        nowNanos >= call.deadlineNanos ? nowNanos - call.startNanos : call.getMaxResponseNanos();
+    if (responseNanos >= 0) {
+      admission.recordResponse(call.destinations, responseNanos, nowNanos);
     }
+    admission.removeCall(call.destinations);
+    call.destinations = AdmissionController.NO_DESTINATIONS;
   }
 
-  /**
-   * Records the response to a request that has had the same destination since {@code sendNanos}.
-   */
-  synchronized void recordResponse(long sendNanos) {
-    window.recordResponse(sendNanos, calls.size(), clock.getMonotonicNanos());
+  synchronized boolean isSaturated(int destination) {
+    return admission.isSaturated(destination, clock.getMonotonicNanos());
   }
 
-  /** Records that most shards have no quorum, so the application may be building a backlog. */
-  synchronized void recordOutage() {
-    window.restartWindow(clock.getMonotonicNanos());
+  synchronized void setTiming(ClientTiming timing) {
+    admission.setTiming(timing);
+  }
+
+  /** Records that a shard has no quorum, so the application may be building a backlog. */
+  synchronized void recordOutage(int shard) {
+    admission.restartShard(shard, clock.getMonotonicNanos());
+  }
+
+  synchronized @Nullable CommitCall getOldestCall() {
+    return calls.isEmpty() ? null : calls.iterator().next();
   }
 
   synchronized boolean hasCalls() {
@@ -288,17 +322,11 @@ final class TransactionRegistry {
     return diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : null;
   }
 
-  private synchronized @Nullable RefusedException findOverload() {
+  private synchronized @Nullable RefusedException findOverload(int shard) {
     if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
       return inFlightRefusal;
     }
-    long nowNanos = clock.getMonotonicNanos();
-    boolean isCongested =
-        !window.admitCall(calls.size(), nowNanos)
-            || (!calls.isEmpty()
-                && congestion.isCongested(
-                    calls.size(), calls.iterator().next().startNanos, nowNanos));
-    return isCongested ? CONGESTION_REFUSAL : null;
+    return isSaturated(AdmissionController.getShardDestination(shard)) ? CONGESTION_REFUSAL : null;
   }
 
   private static void throwIfRefused(@Nullable RefusedException refusal) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -37,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #close} are reported in that outcome and never thrown.
  *
  * <p>An asynchronous call never blocks. Its future completes on the producer's event loop, so a
- * dependent action must not block either. Cancelling a future does not affect the transaction.
+ * dependent action must not block either. Only if the loop misses a commit call's deadline does a
+ * background thread complete it. Cancelling a future does not affect the transaction.
  *
  * @param <K> the type of record keys
  * @param <V> the type of record values
@@ -51,6 +51,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   private final EventLoop loop;
   private final ProducerSession session;
   private final TransactionRegistry registry;
+  private final CallWatchdog watchdog;
   private final Serializer<K> keySerializer;
   private final Serializer<V> valueSerializer;
   private final long transactionTimeoutNanos;
@@ -67,14 +68,12 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     this.loop = runtime.loop;
     this.session = session;
     this.registry = session.registry;
+    this.watchdog = new CallWatchdog(loop, registry);
     this.keySerializer = keySerializer;
     this.valueSerializer = valueSerializer;
     transactionTimeoutNanos = config.getNanos("transaction.timeout.ms");
     commitTimeoutNanos = config.getNanos("commit.timeout.ms");
     session.closed.thenRun(this::releaseResources);
-    if (runtime.ownsLoop()) {
-      expireOverdueCalls();
-    }
   }
 
   /**
@@ -118,9 +117,8 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   }
 
   /**
-   * Opens a producer on the caller's event loop, which other clients may share. The producer starts
-   * no thread and does not stop the loop. Its asynchronous calls keep their time bounds only while
-   * the loop runs.
+   * Opens a producer on the caller's event loop, which other clients may share. The producer does
+   * not stop the loop.
    */
   public static <K, V> CompletableFuture<VerdictProducer<K, V>> openAsync(
       Map<?, ?> properties,
@@ -448,10 +446,14 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       for (ProducerRecord<K, V> record : records) {
         serialized.add(serializeRecord(record, nowMillis));
       }
+      if (session.driver.destinations.needsSaturatedBroker(serialized)) {
+        throw TransactionRegistry.CONGESTION_REFUSAL;
+      }
       call.setRecords(serialized);
       submitFlush(
           new TransactionDriver.Flush(
               call.beginAttempt(nowNanos), serialized, true, null, nowNanos));
+      watchdog.watchCalls();
     } catch (RefusedException refusal) {
       call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
     } catch (RuntimeException failure) {
@@ -470,8 +472,9 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       }
       call = new TransactionCommitCall(transaction, loop.getMonotonicNanos(), commitTimeoutNanos);
       transaction.setCommitCall(call);
-      if (transaction.getOutcome() == null && registry.addCall(call)) {
+      if (transaction.getOutcome() == null && registry.addCall(call, transaction.id.shard())) {
         submitFlush(transaction, true, null);
+        watchdog.watchCalls();
         return call;
       }
     }
@@ -537,22 +540,6 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
     Utils.closeQuietly(keySerializer, "key serializer");
     Utils.closeQuietly(valueSerializer, "value serializer");
     runtime.stopLoop().whenComplete((unused, failure) -> stopped.complete(null));
-  }
-
-  /**
-   * The watchdog: ends the calls that a blocked event loop has left overdue. Each gets a thread of
-   * its own, because the callback that blocks the loop may block here too.
-   */
-  private void expireOverdueCalls() {
-    Executor executor = ClientRuntime.getBackgroundExecutor();
-    long overdueNanos = loop.getMonotonicNanos() - ClientRuntime.GRACE_NANOS;
-    for (CommitCall call : registry.getCallsDueBy(overdueNanos)) {
-      executor.execute(call::expireAtDeadline);
-    }
-    if (!stopped.isDone()) {
-      CompletableFuture.delayedExecutor(ProducerSession.TICK_NANOS, TimeUnit.NANOSECONDS, executor)
-          .execute(this::expireOverdueCalls);
-    }
   }
 
   private void checkOwner(Transaction transaction) {

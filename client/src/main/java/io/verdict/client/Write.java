@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of one transaction for one partition. Confined to the event loop. */
@@ -16,6 +17,9 @@ final class Write {
 
   /** When the write was added, or its partition's route last changed. */
   long routeNanos;
+
+  /** Not null if the acknowledgement is a vote, and arrives with the shard's answer. */
+  @Nullable CommitPart commitPart;
 
   /** Null once the write is acknowledged or abandoned. */
   byte @Nullable [] batch;

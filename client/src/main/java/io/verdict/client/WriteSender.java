@@ -1,14 +1,15 @@
 package io.verdict.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage;
-import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteSender {
   private final EventLoop loop;
-  private final ClusterView view;
+  private final GatewayClient view;
   private final Listener listener;
-  private final ResendTimer resendTimer;
+  private final RetryScheduler retries;
 
   /**
    * Sequences continue across producer epochs, so a late response, which names no epoch, never
@@ -31,65 +32,68 @@ final class WriteSender {
 
   private final Int2ObjectHashMap<Queue> queueByGroup = new Int2ObjectHashMap<>();
 
-  /** Receives each write's result, at most once and never after {@link #abandonWrite}. */
+  /** Receives each write's result, at most once and never after {@link #finishWrite}. */
   interface Listener {
     void onWriteAcknowledged(Write write, long baseOffset);
 
-    /** The listener must abort the write's transaction and abandon all of its writes. */
+    /** The listener must have the write's transaction aborted, and finish all of its writes. */
     void onWriteFailed(Write write, ErrorCode error);
   }
 
-  /** A partition's writes from the lowest pending one on; it exists only while there is one. */
-  private static final class Queue extends ResendTimer.Schedule {
-    final int groupId;
-    final ArrayDeque<Write> writes = new ArrayDeque<>(2);
-
-    /** The writes from this sequence on wait for the end of a backoff. */
-    long firstUnsentSequence;
-
-    Queue(int groupId) {
-      this.groupId = groupId;
-    }
-
-    @Nullable Write findPendingWrite(long sequence) {
-      for (Write write : writes) {
-        if (write.sequence >= sequence) {
-          return write.sequence == sequence && write.batch != null ? write : null;
-        }
-      }
-      return null;
-    }
-  }
-
-  WriteSender(EventLoop loop, ClusterView view, ClientConfig config, Listener listener) {
+  WriteSender(EventLoop loop, GatewayClient view, Listener listener) {
     this.loop = loop;
     this.view = view;
     this.listener = listener;
-    resendTimer =
-        new ResendTimer(loop, config, ResendTimer.PRODUCER_RESEND_RATE, this::resendDueWrites);
+    retries = view.retries;
   }
 
   void addWrite(Write write, long nowNanos) {
     write.sequence = Math.max(nextSequenceByGroup.get(write.groupId), 0);
     write.routeNanos = nowNanos;
     nextSequenceByGroup.put(write.groupId, write.sequence + 1);
+    view.addUnacknowledgedBytes(requireNonNull(write.batch).length);
     Queue queue = queueByGroup.get(write.groupId);
     if (queue == null) {
-      queue = new Queue(write.groupId);
-      queue.firstUnsentSequence = write.sequence;
+      queue = new Queue(write.groupId, write.sequence);
       queueByGroup.put(write.groupId, queue);
-      resendTimer.recordSend(queue, nowNanos);
+      retries.addSentRequest(queue);
     }
     queue.writes.addLast(write);
-    if (!queue.isBackingOff()) {
-      sendWrite(queue, write, nowNanos);
+    if (!queue.isBackingOff() && !queue.sendWrite(write)) {
+      retries.resendAfterBackoff(queue);
     }
   }
 
-  /** Stops resending {@code write}, whose transaction must already be aborted. */
-  void abandonWrite(Write write) {
-    if (write.batch != null) {
-      finishWrite(write);
+  /** Sends one pending write again. Returns false if it could not be sent. */
+  boolean resendWrite(Write write) {
+    Queue queue = queueByGroup.get(write.groupId);
+    if (queue.isBackingOff()) {
+      queue.firstUnsentSequence = Math.min(queue.firstUnsentSequence, write.sequence);
+      return true;
+    }
+    return queue.sendWrite(write);
+  }
+
+  /**
+   * Stops resending {@code write}, which is acknowledged, or whose transaction is being aborted. A
+   * broker rejects it once a later write has skipped it, so it cannot gain a false vote.
+   */
+  void finishWrite(Write write) {
+    if (write.batch == null) {
+      return;
+    }
+    view.addUnacknowledgedBytes(-write.batch.length);
+    write.batch = null;
+    Queue queue = queueByGroup.get(write.groupId);
+    boolean wasOldest = queue.writes.getFirst() == write;
+    while (!queue.writes.isEmpty() && queue.writes.getFirst().batch == null) {
+      queue.writes.removeFirst();
+    }
+    if (queue.writes.isEmpty()) {
+      queueByGroup.remove(write.groupId);
+      retries.removeRequest(queue);
+    } else if (wasOldest) {
+      retries.recordProgress(queue);
     }
   }
 
@@ -101,26 +105,14 @@ final class WriteSender {
     }
     ErrorCode error = response.error();
     if (error == ErrorCode.NONE) {
-      resendTimer.recordProgress(queue);
       finishWrite(write);
       listener.onWriteAcknowledged(write, response.baseOffset());
     } else if (isRetriable(error)) {
       write.transaction.lastError = error;
       queue.firstUnsentSequence = 0;
-      resendTimer.recordFailure(queue);
+      retries.resendAfterBackoff(queue);
     } else {
       listener.onWriteFailed(write, error);
-    }
-  }
-
-  void resendToGroup(int groupId) {
-    Queue queue = queueByGroup.get(groupId);
-    if (queue != null) {
-      long nowNanos = loop.getMonotonicNanos();
-      resendTimer.recordRouteChange(queue);
-      queue.writes.forEach(write -> write.routeNanos = nowNanos);
-      queue.firstUnsentSequence = 0;
-      sendQueue(queue, nowNanos);
     }
   }
 
@@ -140,69 +132,85 @@ final class WriteSender {
     }
   }
 
-  void close() {
-    resendTimer.cancelTimer();
-  }
-
-  /** A broker's metadata may lag; a topic that was really deleted fails in the resend. */
+  /**
+   * A broker's metadata may lag; a topic that was really deleted fails when this client's follows.
+   */
   private static boolean isRetriable(ErrorCode error) {
-    return (RequestTable.isRetriable(error) && error != ErrorCode.DISK_FULL)
+    return (RetryScheduler.isRetriable(error) && error != ErrorCode.DISK_FULL)
         || error == ErrorCode.OUT_OF_ORDER_WRITE
         || error == ErrorCode.UNKNOWN_TOPIC;
   }
 
-  private void finishWrite(Write write) {
-    write.batch = null;
-    ArrayDeque<Write> writes = queueByGroup.get(write.groupId).writes;
-    while (!writes.isEmpty() && writes.getFirst().batch == null) {
-      writes.removeFirst();
-    }
-    if (writes.isEmpty()) {
-      queueByGroup.remove(write.groupId);
-    }
-  }
+  /** A partition's writes from the lowest pending one on; it exists only while there is one. */
+  private final class Queue extends RetryScheduler.Request {
+    final int groupId;
+    final ArrayDeque<Write> writes = new ArrayDeque<>(2);
 
-  private void resendDueWrites() {
-    long nowNanos = loop.getMonotonicNanos();
-    for (Queue queue : new ArrayList<>(queueByGroup.values())) {
-      boolean wasBackingOff = queue.isBackingOff();
-      if (!queue.writes.isEmpty() && resendTimer.isDue(queue, nowNanos)) {
-        if (!wasBackingOff) {
-          queue.firstUnsentSequence = 0;
+    /** The writes from this sequence on wait for the end of a backoff. */
+    long firstUnsentSequence;
+
+    Queue(int groupId, long firstSequence) {
+      this.groupId = groupId;
+      firstUnsentSequence = firstSequence;
+    }
+
+    @Override
+    public int getGroupId() {
+      return groupId;
+    }
+
+    @Override
+    protected boolean sendRequest(RetryScheduler.Cause cause) {
+      if (cause == RetryScheduler.Cause.TIMEOUT) {
+        // A voting write times out with its commit request.
+        if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)) {
+          return true;
         }
-        checkPartition(queue.groupId);
-        sendQueue(queue, nowNanos);
+        view.probeLeaders(groupId);
+        firstUnsentSequence = 0;
+      } else if (cause != RetryScheduler.Cause.BACKOFF) {
+        long nowNanos = loop.getMonotonicNanos();
+        writes.forEach(write -> write.routeNanos = nowNanos);
+        firstUnsentSequence = 0;
       }
-    }
-  }
-
-  private void sendQueue(Queue queue, long nowNanos) {
-    resendTimer.recordSend(queue, nowNanos);
-    for (Write write : queue.writes) {
-      if (write.sequence >= queue.firstUnsentSequence && !queue.isBackingOff()) {
-        sendWrite(queue, write, nowNanos);
+      for (Write write : writes) {
+        if (write.sequence >= firstUnsentSequence && !sendWrite(write)) {
+          return false;
+        }
       }
+      return true;
     }
-  }
 
-  private void sendWrite(Queue queue, Write write, long nowNanos) {
-    if (write.batch == null) {
-      return;
+    @Nullable Write findPendingWrite(long sequence) {
+      for (Write write : writes) {
+        if (write.sequence >= sequence) {
+          return write.sequence == sequence && write.batch != null ? write : null;
+        }
+      }
+      return null;
     }
-    Connection connection = view.getConnection(view.getLeaderId(queue.groupId), queue.groupId);
-    if (connection == null || !connection.isWritable()) {
-      resendTimer.recordFailure(queue);
-      return;
+
+    /** Returns false if {@code write} is pending and could not be sent. */
+    boolean sendWrite(Write write) {
+      if (write.batch == null) {
+        return true;
+      }
+      long remainingNanos = write.transaction.deadlineNanos - loop.getMonotonicNanos();
+      var message =
+          new BrokerMessage.Write(
+              groupId,
+              write.transaction.id,
+              write.sequence,
+              writes.getFirst().sequence,
+              (int) Math.max(NANOSECONDS.toMillis(remainingNanos), 1),
+              write.batch);
+      if (!view.sendToLeader(
+          groupId,
+          write.commitPart == null ? message : new VotingWrite(message, write.commitPart))) {
+        return false;
+      }
+      firstUnsentSequence = Math.max(firstUnsentSequence, write.sequence + 1);
+      return true;
     }
-    long remainingNanos = write.transaction.deadlineNanos - nowNanos;
-    connection.send(
-        new BrokerMessage.Write(
-            queue.groupId,
-            write.transaction.id,
-            write.sequence,
-            queue.writes.getFirst().sequence,
-            (int) Math.max(TimeUnit.NANOSECONDS.toMillis(remainingNanos), 1),
-            write.batch));
-    queue.firstUnsentSequence = write.sequence + 1;
   }
 }

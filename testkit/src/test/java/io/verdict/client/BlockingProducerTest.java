@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,12 +30,12 @@ class BlockingProducerTest {
 
   private final NettyNetwork network = new NettyNetwork("scripted", 1, Throwable::printStackTrace);
   private final Semaphore commitRequests = new Semaphore(0);
+  private Address address;
   private ScriptedCluster cluster;
   private VerdictProducer<String, String> producer;
 
   @BeforeEach
   void openProducer() throws IOException {
-    Address address;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
     }
@@ -93,10 +94,34 @@ class BlockingProducerTest {
   }
 
   @Test
+  void endsCallsWhileASuppliedLoopIsBlocked() throws Exception {
+    Semaphore tasks = new Semaphore(0);
+    try (NettyNetwork application =
+        new NettyNetwork("application", 1, Throwable::printStackTrace)) {
+      EventLoop loop = application.getLoops().get(0);
+      Map<String, Object> properties =
+          Map.of("bootstrap.servers", address.toString(), "commit.timeout.ms", 100);
+      VerdictProducer<String, String> borrower =
+          VerdictProducer.openAsync(
+                  properties, new StringSerializer(), new StringSerializer(), loop)
+              .get();
+      loop.execute(tasks::acquireUninterruptibly);
+      try {
+        assertThat(borrower.commitRecordsAsync("key", List.of(RECORD)).get())
+            .isInstanceOf(Unknown.class);
+      } finally {
+        tasks.release();
+      }
+    }
+  }
+
+  @Test
   void mapsInterruptionToAnOutcome() throws InterruptedException {
     cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    Transaction unacknowledged = beginWithRecord();
+    producer.flushTransactionAsync(unacknowledged);
     Thread.currentThread().interrupt();
-    assertThat(producer.commitTransaction(beginWithRecord())).isInstanceOf(Aborted.class);
+    assertThat(producer.commitTransaction(unacknowledged)).isInstanceOf(Aborted.class);
     assertThat(Thread.interrupted()).isTrue();
 
     holdCommitRequests();

@@ -1,7 +1,6 @@
 package io.verdict.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -9,8 +8,10 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -22,18 +23,15 @@ class CongestionTest extends SimulatedClientFixture {
   private static final int MEASURED_STEP_COUNT = 4_000;
 
   private final VerdictProducer<String, String> producer = openProducer(Map.of());
+  private final Set<Integer> refusedPartitions = new HashSet<>();
 
   @Test
-  void admitsBurstAndRefusesOnlyWhileCallsQueue() {
+  void admitsBurstsDuringAFailover() {
     cluster.holdFilter = CommitTransaction.class::isInstance;
-    List<CompletableFuture<Outcome>> burst = startCommits(500);
+    List<CompletableFuture<Outcome>> burst = new ArrayList<>(startCommits(400));
     runForMillis(2_000);
-    assertThatThrownBy(producer::beginTransaction)
-        .isInstanceOfSatisfying(
-            RefusedException.class,
-            refusal -> assertThat(refusal.getReason()).isEqualTo(Unknown.Reason.OVERLOADED));
+    burst.addAll(startCommits(400));
 
-    cluster.holdFilter = message -> false;
     cluster.deliverHeldRequests();
     burst.forEach(call -> assertThat(awaitResult(call)).isInstanceOf(Committed.class));
     assertThat(awaitResult(startCommits(1).get(0))).isInstanceOf(Committed.class);
@@ -62,7 +60,7 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
-  void boundsTheQueueOfOneSaturatedPartition() {
+  void boundsTheQueueOfOneSaturatedBrokerAndRefusesNoOtherCall() {
     cluster.holdFilter =
         message ->
             message instanceof BrokerMessage.Write write
@@ -70,8 +68,9 @@ class CongestionTest extends SimulatedClientFixture {
 
     List<Long> latenciesMillis = runOpenLoop(20);
 
-    assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT / 2 * 90 / 100);
-    assertThat(Collections.max(latenciesMillis)).isLessThan(1_500);
+    assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT * 93 / 100);
+    assertThat(Collections.max(latenciesMillis)).isLessThan(1_000);
+    assertThat(refusedPartitions).containsExactly(0);
   }
 
   @Test
@@ -95,12 +94,12 @@ class CongestionTest extends SimulatedClientFixture {
     runForMillis(1_000);
 
     List<Integer> admittedCounts = new ArrayList<>();
-    for (int round = 0; round < 7; round++) {
+    for (int round = 0; round < 14; round++) {
       admittedCounts.add(countAdmittedCalls("round-" + round, 1_000));
       runForMillis(50);
     }
 
-    assertThat(admittedCounts).startsWith(16, 32).endsWith(1_000);
+    assertThat(admittedCounts).startsWith(16, 24).endsWith(1_000);
   }
 
   @Test
@@ -158,6 +157,8 @@ class CongestionTest extends SimulatedClientFixture {
                   outcome -> {
                     if (!isRefusal(outcome)) {
                       latenciesMillis.add((loop.getMonotonicNanos() - startNanos) / 1_000_000);
+                    } else {
+                      refusedPartitions.add(partition);
                     }
                   });
       if (step % stepsPerAnswer == 0) {

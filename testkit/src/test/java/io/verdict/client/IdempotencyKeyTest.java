@@ -42,9 +42,14 @@ class IdempotencyKeyTest extends SimulatedClientFixture {
     cluster.holdFilter = message -> message instanceof CommitTransaction;
     CompletableFuture<Outcome> delayed = first.commitRecordsAsync(KEY, createRecords("first"));
     waitUntil(() -> !cluster.getRequests(CommitTransaction.class).isEmpty());
+    long firstProducerId =
+        cluster.getRequests(CommitTransaction.class).get(0).transactionId().producerId();
     cluster.errorInjector =
         message ->
-            message instanceof BrokerMessage.Write ? ErrorCode.WRITE_REJECTED : ErrorCode.NONE;
+            message instanceof BrokerMessage.Write write
+                    && write.transactionId().producerId() != firstProducerId
+                ? ErrorCode.WRITE_REJECTED
+                : ErrorCode.NONE;
 
     Unknown unknown = (Unknown) commitKey(second, "second");
 

@@ -7,7 +7,19 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.GatewayMessage.AttachProducer;
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
+import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
+import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
+import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
+import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.MetadataDelta;
@@ -17,6 +29,8 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.KeyState;
@@ -25,11 +39,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -74,15 +90,27 @@ final class ScriptedCluster implements ConnectionHandler {
   private final Set<String> closedKeys = new HashSet<>();
   private final Map<Integer, List<StoredRecord>> logs = new HashMap<>();
   private final Map<WriteStream, Long> nextSequences = new HashMap<>();
+  private final Map<TransactionId, CommitPart[]> votes = new HashMap<>();
+  private final Map<WriteId, Long> baseOffsets = new HashMap<>();
+  private final Map<TransactionId, long[]> votedOffsets = new HashMap<>();
+  private final Set<Connection> producers = new LinkedHashSet<>();
+  private long announcedTerm = 1;
   private int epoch = -1;
   private int nextGroupId = GroupIds.FIRST_PARTITION;
 
+  private record WriteId(WriteStream stream, long sequence) {}
+
   private record StoredRecord(TransactionId transactionId, String value) {}
+
+  private interface Requester {
+    void send(Message response);
+  }
 
   private record WriteStream(long producerId, int epoch, int groupId) {}
 
   ScriptedCluster(Network network, Address address) {
     this.address = address;
+    metadata.add(new MetadataDelta.SetClusterSettings(Versions.LATEST, Timing.DEFAULT));
     setBrokerAlive(true);
     createTopic("orders");
     network.setLocalIdentity(new NodeIdentity(CLUSTER_ID, NODE_ID, 1, 1));
@@ -113,6 +141,9 @@ final class ScriptedCluster implements ConnectionHandler {
     metadata.add(
         new MetadataDelta.SetLeader(
             groupIds, IntStream.of(groupIds).map(groupId -> 1).toArray(), NODE_ID, 1));
+    // For the admission of calls, another broker leads partition 0.
+    metadata.add(
+        new MetadataDelta.SetLeader(new int[] {groupIds[0]}, new int[] {2}, NODE_ID + 1, 1));
   }
 
   void deleteTopic(String name) {
@@ -148,6 +179,59 @@ final class ScriptedCluster implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
+    if (message instanceof Forward forward) {
+      receiveForwardedRequest(connection, forward.message());
+    } else if (message instanceof ForwardToLeaders forward) {
+      receiveForwardedRequest(connection, forward.message());
+    } else if (message instanceof AttachProducer) {
+      producers.add(connection);
+      receiveRequest(connection::send, new ControllerMessage.GetDescription());
+      sendUpdates();
+    } else if (message instanceof ControllerMessage.Subscribe) {
+      subscribers.add(connection);
+      sendUpdates();
+    } else {
+      receiveRequest(connection::send, message);
+    }
+  }
+
+  private void receiveForwardedRequest(Connection connection, byte[] encoded) {
+    Requester producer =
+        response -> connection.send(new LeaderResponse(MessageCodec.INSTANCE.encode(response)));
+    Message message = MessageCodec.INSTANCE.decode(encoded);
+    if (message instanceof VotingWrite voting) {
+      receiveRequest(
+          response -> countVote(producer, voting, (BrokerMessage.WriteResponse) response),
+          voting.write());
+    } else {
+      receiveRequest(producer, message);
+    }
+  }
+
+  private void countVote(
+      Requester producer, VotingWrite voting, BrokerMessage.WriteResponse response) {
+    if (response.error() != ErrorCode.NONE) {
+      producer.send(response);
+      return;
+    }
+    TransactionId id = voting.write().transactionId();
+    CommitPart part = voting.part();
+    CommitPart[] parts = votes.computeIfAbsent(id, unused -> new CommitPart[part.count()]);
+    long[] offsets = votedOffsets.computeIfAbsent(id, unused -> new long[part.count()]);
+    parts[part.index()] = part;
+    offsets[part.index()] = response.baseOffset();
+    if (Arrays.stream(parts).allMatch(Objects::nonNull)) {
+      votes.remove(id);
+      receiveRequest(
+          status -> {
+            producer.send(new WritesAcknowledged(id, offsets));
+            producer.send(status);
+          },
+          MessageCodec.INSTANCE.decode(parts[0].commitRequest()));
+    }
+  }
+
+  private void receiveRequest(Requester connection, Message message) {
     requests.add(message);
     if (holdFilter.test(message)) {
       heldRequests.add(() -> answerRequest(connection, message));
@@ -156,19 +240,19 @@ final class ScriptedCluster implements ConnectionHandler {
     }
   }
 
-  private void answerRequest(Connection connection, Message message) {
+  private void answerRequest(Requester connection, Message message) {
     ErrorCode error = errorInjector.apply(message);
     if (message instanceof ControllerMessage.GetDescription) {
       var controllers = List.of(new ClusterDescription.Controller(NODE_ID, address));
       connection.send(
           new ControllerMessage.Description(
               new ClusterDescription(CLUSTER_ID, SHARD_COUNT, controllers)));
-    } else if (message instanceof ControllerMessage.Subscribe) {
-      subscribers.add(connection);
-      sendUpdates();
-    } else if (message instanceof ControllerMessage.Poll poll) {
-      connection.send(new ControllerMessage.PollResponse(poll.requestNanos(), 0));
-      sendUpdates();
+    } else if (message instanceof ProbeGateway probe) {
+      List<ShardEvidence> evidence =
+          IntStream.range(0, hasQuorum ? SHARD_COUNT : 0)
+              .mapToObj(shard -> new ShardEvidence(shard, 0, false))
+              .toList();
+      connection.send(new GatewayStatus(probe.requestNanos(), evidence));
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {
       connection.send(openProducer(open));
     } else if (message instanceof BrokerMessage.Write write) {
@@ -185,6 +269,10 @@ final class ScriptedCluster implements ConnectionHandler {
       sendStatus(connection, abort.transactionId(), error);
     } else if (message instanceof CoordinatorMessage.GetTransactionStatus status) {
       sendStatus(connection, status.transactionId(), error);
+    } else if (message instanceof CoordinatorMessage.GetKeyCoverage coverage) {
+      connection.send(
+          new CoordinatorMessage.KeyCoverageReport(
+              coverage.requestId(), error, Long.MAX_VALUE, List.of()));
     } else if (message instanceof CoordinatorMessage.LookupKey lookup) {
       sendKeyStatus(connection, lookup.requestId(), lookup.key(), error);
     } else if (message instanceof CoordinatorMessage.ResolveKey resolve) {
@@ -203,6 +291,13 @@ final class ScriptedCluster implements ConnectionHandler {
       subscriber.send(new ControllerMessage.Announcement(metadata.size(), leaderships));
       subscriber.send(new ControllerMessage.MetadataUpdate(0, metadata.size(), snapshot));
     }
+    for (Connection producer : producers) {
+      producer.send(new ControllerMessage.MetadataUpdate(0, metadata.size(), snapshot));
+      if (announcedTerm != term) {
+        producer.send(new RoutesChanged(IntStream.rangeClosed(1, SHARD_COUNT).toArray()));
+      }
+    }
+    announcedTerm = term;
   }
 
   private Message openProducer(CoordinatorMessage.OpenProducer open) {
@@ -233,17 +328,17 @@ final class ScriptedCluster implements ConnectionHandler {
         injectedError == ErrorCode.NONE && write.writeSequence() > expectedSequence
             ? ErrorCode.OUT_OF_ORDER_WRITE
             : injectedError;
-    long baseOffset = -1;
+    WriteId writeId = new WriteId(stream, write.writeSequence());
     if (error == ErrorCode.NONE && write.writeSequence() == expectedSequence) {
       List<StoredRecord> log = logs.computeIfAbsent(write.groupId(), unused -> new ArrayList<>());
-      baseOffset = log.size();
+      baseOffsets.put(writeId, (long) log.size());
       nextSequences.put(stream, expectedSequence + 1);
       for (var record : MemoryRecords.readableRecords(ByteBuffer.wrap(write.batch())).records()) {
         log.add(new StoredRecord(write.transactionId(), UTF_8.decode(record.value()).toString()));
       }
     }
     return new BrokerMessage.WriteResponse(
-        write.groupId(), write.writeSequence(), error, baseOffset);
+        write.groupId(), write.writeSequence(), error, baseOffsets.getOrDefault(writeId, -1L));
   }
 
   private Decision decideCommit(CoordinatorMessage.CommitTransaction commit) {
@@ -263,12 +358,12 @@ final class ScriptedCluster implements ConnectionHandler {
     return new Decision(null, null, 1);
   }
 
-  private void sendStatus(Connection connection, TransactionId id, ErrorCode error) {
+  private void sendStatus(Requester connection, TransactionId id, ErrorCode error) {
     Decision decision = error == ErrorCode.NONE ? decisions.get(id) : null;
     connection.send(new CoordinatorMessage.TransactionStatus(id, error, decision, LOG_TIME_MILLIS));
   }
 
-  private void sendKeyStatus(Connection connection, long requestId, String key, ErrorCode error) {
+  private void sendKeyStatus(Requester connection, long requestId, String key, ErrorCode error) {
     KeyState unusedState = closedKeys.contains(key) ? KeyState.CLOSED : KeyState.NOT_FOUND;
     KeyState state = keyWinners.containsKey(key) ? KeyState.COMMITTED : unusedState;
     connection.send(

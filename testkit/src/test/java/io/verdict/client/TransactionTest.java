@@ -131,6 +131,7 @@ class TransactionTest extends SimulatedClientFixture {
     cluster.holdFilter =
         message -> message instanceof BrokerMessage.Write write && write.writeSequence() == 0;
     Transaction abandoned = beginWithValue(producer, "abandoned");
+    producer.flushTransactionAsync(abandoned);
     CompletableFuture<Outcome> abandonedCommit = producer.commitTransactionAsync(abandoned);
     CompletableFuture<Outcome> nextCommit =
         producer.commitTransactionAsync(beginWithValue(producer, "next"));
@@ -151,6 +152,23 @@ class TransactionTest extends SimulatedClientFixture {
     assertThat(cluster.getRequests(CommitTransaction.class))
         .noneMatch(commit -> commit.transactionId().equals(abandoned.id));
     assertThat(cluster.getCommittedValues(0)).containsExactly("next", "last");
+  }
+
+  @Test
+  void asksTheShardToAbortACommitWhoseWritesMayHaveVoted() {
+    cluster.holdFilter =
+        message -> message instanceof BrokerMessage.Write || message instanceof AbortTransaction;
+    Transaction transaction = beginWithValue(producer, "a");
+    producer.commitTransactionAsync(transaction);
+    runForMillis(10);
+
+    CompletableFuture<Outcome> abort = producer.abortTransactionAsync(transaction);
+    runForMillis(10);
+    cluster.holdFilter = AbortTransaction.class::isInstance;
+    cluster.deliverOldestHeldRequest();
+
+    assertThat(((Committed) awaitResult(abort)).positions())
+        .containsExactly(new RecordPosition("orders", 0, 0));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.verdict.protocol.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
@@ -11,11 +12,11 @@ import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.ControllerMessage.PollResponse;
+import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -26,7 +27,9 @@ import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.routing.LinkRouter;
+import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.timing.Timing;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,19 +43,10 @@ import org.jspecify.annotations.Nullable;
  * created, used and closed on its event loop.
  */
 public final class ClusterClient implements ClusterView, AutoCloseable {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
-
-  /** The controllers may have moved if all are silent for this long. */
-  private static final long BOOTSTRAP_AGAIN_NANOS = MILLISECONDS.toNanos(3_000);
-
-  private static final long DESCRIPTION_REFRESH_NANOS = MILLISECONDS.toNanos(1_000);
-
   /** The kind of the local process. */
   public enum Role {
     CLIENT,
-    NODE,
-    /** A client that polls the controllers, so that it knows the age of its quorum evidence. */
-    PRODUCER
+    NODE
   }
 
   /** The leader of the metadata log or of a shard, by the highest term announced. */
@@ -62,13 +56,14 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     long quorumExpiryNanos;
     boolean diskFull;
 
-    /** The time at which this client first sent its latest commit request that succeeded. */
-    long commitNanos;
+    /** A monotonic time after which a majority confirmed the leader, as shown by a poll. */
+    long confirmationNanos = ControllerSubscriptions.NEVER;
   }
 
   private final EventLoop loop;
   private final Role role;
-  private final MetadataImage metadata = new MetadataImage();
+  private final MetadataFollower follower = new MetadataFollower();
+  private final MetadataImage metadata = follower.getImage();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final LinkRouter router;
   private final ConnectionPool pool;
@@ -83,9 +78,6 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private long lastContactNanos;
   private long lastRefreshNanos;
 
-  /** Saves every write the cache misses of looking up its partition's replicas. */
-  private boolean areAllBrokersAlive;
-
   /**
    * Starts to discover the cluster from any of {@code bootstrapAddresses}.
    *
@@ -97,17 +89,15 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     this.loop = loop;
     this.role = role;
     router = new LinkRouter(loop, this);
-    if (role != Role.PRODUCER) {
-      router.startMonitoring();
-    }
+    router.startMonitoring();
     pool = new ConnectionPool(loop, router, handler, new PoolOwner(), role == Role.NODE);
-    subscriptions = new ControllerSubscriptions(loop, pool, metadata, role == Role.PRODUCER);
+    subscriptions = new ControllerSubscriptions(loop, this);
     adminRequests = new PendingAdminRequests(loop, this);
     bootstrapper =
         new Bootstrapper(
             loop, bootstrapAddresses, this::setDescription, error -> lastConnectionError = error);
     listeners.add(adminRequests);
-    timer = loop.scheduleRepeating(TICK_NANOS, this::runPeriodicChecks);
+    timer = loop.scheduleRepeating(getTiming().getResponseNanos(), this::runPeriodicChecks);
     bootstrapper.requestDescription();
   }
 
@@ -137,7 +127,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   }
 
   @Override
-  public ClusterMetadata getMetadata() {
+  public MetadataImage getMetadata() {
     return metadata;
   }
 
@@ -153,32 +143,15 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   @Override
   public int selectResolverId(int shardGroupId) {
     int leaderId = getLeaderId(shardGroupId);
-    // Relayed commits also show the quorum of a leader that this client cannot reach.
-    boolean isReachable = role != Role.PRODUCER || subscriptions.isResponsive(leaderId);
-    return hasQuorum(shardGroupId) && isReachable
-        ? leaderId
-        : subscriptions.drawResponsiveId(leaderId);
+    return hasQuorum(shardGroupId) ? leaderId : subscriptions.drawResponsiveId(leaderId);
   }
 
   @Override
   public boolean hasQuorum(int groupId) {
     if (groupId >= 0 && groupId < electedLeaders.length) {
-      return getEvidenceClockNanos() < electedLeaders[groupId].quorumExpiryNanos;
+      return loop.getActiveNanos() < electedLeaders[groupId].quorumExpiryNanos;
     }
-    PartitionMetadata partition = metadata.getPartition(groupId);
-    if (partition == null) {
-      return false;
-    }
-    if (areAllBrokersAlive) {
-      return true;
-    }
-    int aliveCount = 0;
-    for (int nodeId : partition.replicaNodeIds()) {
-      aliveCount += isBrokerAlive(nodeId) ? 1 : 0;
-    }
-    // During a reassignment the voters are unknown here, so this errs towards a quorum.
-    return 2 * aliveCount > partition.targetNodeIds().length
-        || (aliveCount > 0 && partition.isReassigning());
+    return follower.hasPartitionQuorum(groupId);
   }
 
   @Override
@@ -201,24 +174,26 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.add(listener);
   }
 
-  /** Returns the monotonic time until which a producer's {@link #hasQuorum} holds for a shard. */
-  public long getQuorumExpiryNanos(int shardGroupId) {
-    return electedLeaders[shardGroupId].quorumExpiryNanos;
+  /** Asks every controller for an announcement that renews {@link #getShardEvidence}. */
+  public void pollControllers() {
+    subscriptions.pollControllers();
   }
 
   /**
-   * Records that a shard has committed a transaction, which shows that it had a quorum after the
-   * monotonic time {@code requestNanos}, at which this client first sent the commit request.
+   * Returns the age of each shard's quorum. Unlike {@link #hasQuorum}, it is never too young: it
+   * includes the delay of the announcement and the pauses of this process.
    */
-  public void recordCommit(int shardGroupId, long requestNanos) {
-    ElectedLeader leader = electedLeaders[shardGroupId];
-    leader.commitNanos = Math.max(leader.commitNanos, requestNanos);
-    extendQuorum(leader, requestNanos);
-  }
-
-  /** Returns whether a shard's leader has announced that no majority has free disk space. */
-  public boolean isDiskFull(int shardGroupId) {
-    return electedLeaders[shardGroupId].diskFull;
+  public List<ShardEvidence> getShardEvidence() {
+    List<ShardEvidence> evidence = new ArrayList<>();
+    for (int groupId = GroupIds.getShardGroupId(0); groupId < electedLeaders.length; groupId++) {
+      ElectedLeader leader = electedLeaders[groupId];
+      if (leader.confirmationNanos > ControllerSubscriptions.NEVER) {
+        long ageMillis =
+            NANOSECONDS.toMillis(loop.getMonotonicNanos() - leader.confirmationNanos) + 1;
+        evidence.add(new ShardEvidence(GroupIds.getShard(groupId), ageMillis, leader.diskFull));
+      }
+    }
+    return evidence;
   }
 
   @Override
@@ -248,49 +223,25 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
   private void runPeriodicChecks() {
     long nowNanos = loop.getActiveNanos();
-    if (description == null || nowNanos - lastContactNanos > BOOTSTRAP_AGAIN_NANOS) {
+    ClientTiming timing = new ClientTiming(getTiming());
+    // The controllers may have moved if all are silent.
+    if (description == null || nowNanos - lastContactNanos > timing.getConnectionTimeoutNanos()) {
       lastContactNanos = nowNanos;
       bootstrapper.requestDescription();
     }
-    if (role != Role.NODE && nowNanos - lastRefreshNanos > DESCRIPTION_REFRESH_NANOS) {
+    if (role != Role.NODE && nowNanos - lastRefreshNanos > timing.getControllerSilenceNanos()) {
       lastRefreshNanos = nowNanos;
       refreshDescription();
     }
     pool.checkConnections();
     subscriptions.subscribeToAll();
-    if (role == Role.PRODUCER) {
-      subscriptions.pollControllers(this::getCommitNanos);
-    }
-    subscriptions.checkSource();
+
     adminRequests.checkTimeouts();
-  }
-
-  /**
-   * A producer's evidence ages while it is paused, as the promise of fast refusal requires. Others
-   * discount their own pauses.
-   */
-  private long getEvidenceClockNanos() {
-    return role == Role.PRODUCER ? loop.getMonotonicNanos() : loop.getActiveNanos();
-  }
-
-  private void extendQuorum(ElectedLeader leader, long confirmationNanos) {
-    leader.quorumExpiryNanos =
-        Math.max(
-            leader.quorumExpiryNanos, confirmationNanos + getTiming().getQuorumEvidenceNanos());
-  }
-
-  /** Returns the oldest {@code commitNanos} of the shards that {@code nodeId} leads, or 0. */
-  private long getCommitNanos(int nodeId) {
-    return Arrays.stream(electedLeaders, GroupIds.getShardGroupId(0), electedLeaders.length)
-        .filter(leader -> leader.nodeId == nodeId)
-        .mapToLong(leader -> leader.commitNanos)
-        .min()
-        .orElse(0);
   }
 
   /** A silent controller may have been replaced, and a missing leader may be a new controller. */
   private void refreshDescription() {
-    long nowNanos = getEvidenceClockNanos();
+    long nowNanos = loop.getActiveNanos();
     if (!subscriptions.areAllResponsive()
         || Arrays.stream(electedLeaders).anyMatch(leader -> nowNanos >= leader.quorumExpiryNanos)) {
       int nodeId = subscriptions.drawResponsiveId(NodeIdentity.NO_NODE);
@@ -321,44 +272,42 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
   private void onAnnouncement(int nodeId, Announcement announcement) {
     lastContactNanos = loop.getActiveNanos();
-    subscriptions.onAnnouncement(nodeId, announcement.metadataVersion());
-    // The network may have held the announcement for any time, so its arrival proves nothing.
-    long creationNanos =
-        role == Role.PRODUCER ? subscriptions.getAnsweredRequestNanos(nodeId) : lastContactNanos;
+    long pollNanos = subscriptions.recordAnnouncement(nodeId);
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
       if (leadership.term() >= leader.term) {
         leader.diskFull = leadership.diskFull();
-        extendQuorum(leader, creationNanos - MILLISECONDS.toNanos(leadership.quorumAgeMillis()));
+        long ageNanos = MILLISECONDS.toNanos(leadership.quorumAgeMillis());
+        leader.confirmationNanos = Math.max(leader.confirmationNanos, pollNanos - ageNanos);
+        leader.quorumExpiryNanos =
+            Math.max(
+                leader.quorumExpiryNanos,
+                lastContactNanos - ageNanos + getTiming().getQuorumEvidenceNanos());
       }
       if (leadership.term() > leader.term) {
         leader.term = leadership.term();
         leader.nodeId = nodeId;
+        pool.resetBackoff(nodeId);
         notifyRouteChange(leadership.groupId());
       }
     }
   }
 
   private void onMetadataUpdate(MetadataUpdate message) {
-    boolean isSnapshot = message.baseVersion() == 0;
-    // After a change of source, both controllers may send the same versions.
-    if (message.version() <= metadata.getVersion()
-        || (!isSnapshot && message.baseVersion() != metadata.getVersion())) {
+    MetadataFollower.Change applied = follower.applyUpdate(message);
+    if (applied == null) {
       return;
     }
-    MetadataDelta delta = MetadataDelta.CODEC.decode(message.delta());
-    MetadataImage.Update update =
-        isSnapshot
-            ? metadata.applySnapshot(message.version(), delta)
-            : metadata.applyDelta(message.version(), delta);
-    areAllBrokersAlive = metadata.getBrokers().stream().allMatch(BrokerMetadata::alive);
-    for (MetadataDelta.Change change : delta.changes()) {
+    MetadataImage.Update update = applied.update();
+    listeners.forEach(listener -> listener.onMetadataDelta(message.baseVersion(), applied.delta()));
+    for (MetadataDelta.Change change : applied.delta().changes()) {
       if (change instanceof MetadataDelta.SetBroker set && set.broker().alive()) {
         pool.resetBackoff(set.broker().nodeId());
       }
     }
     listeners.forEach(listener -> listener.onMetadataChange(update.changedGroupIds()));
     for (int groupId : update.reroutedGroupIds()) {
+      pool.resetBackoff(getLeaderId(groupId));
       notifyRouteChange(groupId);
     }
   }
@@ -367,11 +316,6 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     for (Listener listener : listeners) {
       listener.onRouteChange(groupId);
     }
-  }
-
-  private boolean isBrokerAlive(int nodeId) {
-    BrokerMetadata broker = metadata.getBroker(nodeId);
-    return broker != null && broker.alive();
   }
 
   private @Nullable Address getControllerAddress(int nodeId) {
@@ -387,6 +331,11 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
   private final class PoolOwner implements ConnectionPool.Owner {
     @Override
+    public ClientTiming getTiming() {
+      return new ClientTiming(ClusterClient.this.getTiming());
+    }
+
+    @Override
     public @Nullable Address getAddress(int nodeId) {
       Address address = getControllerAddress(nodeId);
       BrokerMetadata broker = metadata.getBroker(nodeId);
@@ -401,7 +350,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     /** A client reopens only its subscription to a controller that leads nothing. */
     @Override
     public boolean shouldReconnect(int nodeId) {
-      return isBrokerAlive(nodeId)
+      return follower.isBrokerAlive(nodeId)
           || (getControllerAddress(nodeId) != null
               && (role == Role.NODE
                   || Arrays.stream(electedLeaders).anyMatch(leader -> leader.nodeId == nodeId)));
@@ -447,7 +396,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     @Override
     public void onClose(int nodeId, Connection connection, CloseReason reason, String error) {
       lastConnectionError = error;
-      subscriptions.onClose(nodeId, connection);
+      subscriptions.onClose(connection);
       listeners.forEach(listener -> listener.onConnectionClose(nodeId, reason));
     }
   }

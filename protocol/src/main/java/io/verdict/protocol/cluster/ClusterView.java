@@ -4,6 +4,7 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.routing.LinkRouter;
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's view of the cluster and its connections to it. A client has one, and so has each
- * loop of a node. Delivery is at most once: senders resend when {@link Listener#onRouteChange} is
- * called, and on a slow timer.
+ * loop of a node. Delivery is at most once: a {@link RetryScheduler} resends requests.
  */
 public interface ClusterView extends LinkRouter.Topology {
 
@@ -117,6 +117,9 @@ public interface ClusterView extends LinkRouter.Topology {
      *     settings changed
      */
     default void onMetadataChange(int[] changedGroupIds) {}
+
+    /** Called with each applied delta, before the other methods. A snapshot has base version 0. */
+    default void onMetadataDelta(long baseVersion, MetadataDelta delta) {}
 
     /** Called when a pooled connection to {@code nodeId} has completed its handshake. */
     default void onConnectionOpen(int nodeId) {}

@@ -14,6 +14,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.routing.LinkRouter;
+import io.verdict.protocol.timing.ClientTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** At most one connection to each event loop of each node, reopened with backoff. */
 final class ConnectionPool {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
-  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(1_500);
-  private static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
+
   private static final long NOT_WAITING = -1;
 
   /** What the pool needs from, and reports to, the cluster client. */
   interface Owner {
+    ClientTiming getTiming();
+
     @Nullable Address getAddress(int nodeId);
 
     boolean isInCluster(NodeIdentity identity);
@@ -93,7 +94,7 @@ final class ConnectionPool {
     }
   }
 
-  /** Reconnects at once to a node that is known to have restarted. */
+  /** Reconnects at once to a node that is known to be running again. */
   void resetBackoff(int nodeId) {
     Slot[] slots = slotsByNodeId.get(nodeId);
     if (slots != null) {
@@ -186,13 +187,13 @@ final class ConnectionPool {
         waitStartNanos = NOT_WAITING;
       }
       if (waitStartNanos != NOT_WAITING) {
-        if (nowNanos - waitStartNanos > RESPONSE_TIMEOUT_NANOS) {
-          failConnection(
-              connection, "no response for " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
+        long timeoutNanos = owner.getTiming().getConnectionTimeoutNanos();
+        if (nowNanos - waitStartNanos > timeoutNanos) {
+          failConnection(connection, "no response for " + timeoutNanos / 1_000_000 + " ms");
         }
       } else if ((isNode || hasUnansweredUse)
-          && nowNanos - connection.getLastReceiveNanos() > PING_AFTER_NANOS) {
-        // A client pings only after an unanswered use, since a cluster has a million connections.
+          && nowNanos - connection.getLastReceiveNanos() > owner.getTiming().getPingAfterNanos()) {
+        // An idle client costs the nodes nothing.
         waitStartNanos = nowNanos;
         connection.send(new Ping());
       }
@@ -280,11 +281,10 @@ final class ConnectionPool {
     public void onClose(Connection failed, CloseReason reason, String detail) {
       long nowNanos = loop.getMonotonicNanos();
       // The first retry is immediate, because its refusal is the evidence that the process is down.
-      boolean wasStable = open && nowNanos - openNanos > MAX_BACKOFF_NANOS;
+      long maxBackoffNanos = owner.getTiming().getMaxReconnectBackoffNanos();
+      boolean wasStable = open && nowNanos - openNanos > maxBackoffNanos;
       backoffNanos =
-          wasStable
-              ? 0
-              : Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+          wasStable ? 0 : Math.min(maxBackoffNanos, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
       long delayNanos = backoffNanos / 2 + loop.getRandom().nextLong(backoffNanos / 2 + 1);
       retryNanos = nowNanos + delayNanos;
       connection = null;

@@ -21,6 +21,8 @@ public final class MessageCodec {
               BrokerMessage.class,
               5,
               AuditMessage.class,
+              8,
+              GatewayMessage.class,
               9,
               TunnelMessage.class,
               14,

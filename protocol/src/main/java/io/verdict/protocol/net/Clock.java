@@ -13,4 +13,9 @@ public interface Clock {
 
   /** Returns wall-clock time, which may be skewed or step. Correctness never depends on it. */
   long getWallClockMillis();
+
+  /** Returns false for simulated time, which other threads cannot wait for. */
+  default boolean isRealTime() {
+    return true;
+  }
 }

@@ -86,7 +86,7 @@ public final class Broker {
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
     dispatcher.register(
         ProducerStatus.class, (connection, status) -> producers.handleStatus(status));
-    new CommitRelay(loopContext).registerHandlers();
+    new VoteSender(loopContext, this::getPartition).registerHandlers();
     loopContext.cluster().addListener(new ClusterListener());
     applyMetadata(new int[0]);
     loop.scheduleRepeating(TICK_NANOS, this::runTimers);

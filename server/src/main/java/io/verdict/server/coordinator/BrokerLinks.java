@@ -28,7 +28,7 @@ final class BrokerLinks {
   private final PacedSender sender;
   private final RelayedConnection.ResponseSender responseSender = this::sendStatus;
 
-  /** By node id and loop index, the connections on which brokers have relayed commits. */
+  /** By node id and loop index, the connections on which brokers send votes and commits. */
   private final Int2ObjectHashMap<@Nullable Connection[]> relaysByNodeId =
       new Int2ObjectHashMap<>();
 
@@ -51,18 +51,31 @@ final class BrokerLinks {
 
   /** A push may be dropped, because a partition inquires about whatever stays open. */
   void pushOutcome(PushOutcome push) {
-    int nodeId = cluster.getLeaderId(push.groupId());
-    Connection connection = findRelay(nodeId, push.groupId());
+    sendToLoop(cluster.getLeaderId(push.groupId()), push.groupId(), push);
+  }
+
+  /** Sends or drops {@code message}. {@code groupId} is a partition, or else a loop index. */
+  void sendToLoop(int nodeId, int groupId, Message message) {
+    Connection connection = findRelay(nodeId, groupId);
     if (connection == null) {
-      connection = cluster.getConnection(nodeId, push.groupId());
+      connection = cluster.getConnection(nodeId, groupId);
     }
     if (connection != null && connection.isWritable()) {
-      sender.sendMessage(connection, push);
+      sender.sendMessage(connection, message);
     }
   }
 
   /** Returns the path to the client whose {@code request} arrived on {@code relay}. */
   Connection openClientConnection(Connection relay, RelayedCommit request) {
+    recordRelay(relay);
+    return new RelayedConnection(
+        relay, request.clientPrincipal(), request.requesterId(), responseSender);
+  }
+
+  /**
+   * Messages on a connection that the broker uses too need no TCP acknowledgements of their own.
+   */
+  void recordRelay(Connection relay) {
     Peer peer = relay.getPeer();
     int nodeId = requireNonNull(peer.node()).nodeId();
     @Nullable Connection[] relays = relaysByNodeId.get(nodeId);
@@ -71,8 +84,6 @@ final class BrokerLinks {
       relaysByNodeId.put(nodeId, relays);
     }
     relays[peer.loopIndex()] = relay;
-    return new RelayedConnection(
-        relay, request.clientPrincipal(), request.requesterId(), responseSender);
   }
 
   private void sendStatus(Connection relay, long requesterId, Message message) {

@@ -19,6 +19,7 @@ import io.verdict.server.controller.ServiceReporter;
 import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.coordinator.KeyValueStore;
 import io.verdict.server.coordinator.RestorePoint;
+import io.verdict.server.gateway.Gateway;
 import io.verdict.server.group.GroupNode;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.RestoreMarker;
@@ -223,6 +224,7 @@ public final class Node {
             authorizer,
             new LoopMetrics());
     DiscoveryHandler.register(context);
+    Gateway.startGateway(context, cluster);
     acceptTunnels(context, cluster);
     new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos())
         .registerHandlers();

@@ -59,6 +59,12 @@ import io.verdict.protocol.message.FaultMessage.ClearFaults;
 import io.verdict.protocol.message.FaultMessage.FaultStatus;
 import io.verdict.protocol.message.FaultMessage.GetFaults;
 import io.verdict.protocol.message.FaultMessage.InjectFault;
+import io.verdict.protocol.message.GatewayMessage.AttachProducer;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
+import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
+import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
@@ -98,8 +104,9 @@ public final class MessageGuard {
         CloseProducer.class,
         AbortTransaction.class,
         GetTransactionStatus.class);
-    // The shard authorizes the commit.
-    allowAuthenticated(RelayCommit.class);
+    allowAuthenticated(AttachProducer.class, ProbeGateway.class, ProbeLeader.class);
+    // The receiver of the nested request authorizes it.
+    allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class, RelayCommit.class);
     // The group coordinator checks the group, each topic and the producer epoch.
     allowAuthenticated(WriteOffsets.class);
     // This reads a log time and postpones an idle timeout.

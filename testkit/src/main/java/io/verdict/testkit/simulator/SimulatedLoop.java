@@ -45,6 +45,11 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public boolean isRealTime() {
+    return false;
+  }
+
+  @Override
   public long getWallClockMillis() {
     return process.getWallClockMillis();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.FinalOutcome;
+import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.wal.StorageConfig;
@@ -36,6 +37,14 @@ final class Scenario {
   static Scenario startCluster(int controllerCount, int brokerCount, int partitionCount) {
     Scenario scenario =
         new Scenario(ClusterPlan.createDefault(controllerCount, brokerCount, partitionCount));
+    // The topics must not be placed before every broker has registered.
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof AdminRequest ? SimulatedNetwork.Interceptor.DROP : 0);
+    scenario.waitUntil(
+        Duration.ofSeconds(20),
+        () -> scenario.cluster.getMetadata().getBrokers().size() == brokerCount);
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
     scenario.waitUntilReplicated();
     return scenario;
   }

@@ -1,0 +1,70 @@
+package io.verdict.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.verdict.protocol.net.Clock;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Ends the commit calls that a blocked, saturated or stopped event loop has left overdue. It wakes
+ * only at the deadline of the oldest call, and holds no thread in between. It is thread-safe.
+ */
+final class CallWatchdog {
+  /** How long after a call's deadline the event loop is presumed to be blocked. */
+  private static final long GRACE_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(15);
+
+  private final Clock clock;
+  private final TransactionRegistry registry;
+  private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final AtomicInteger workerCount = new AtomicInteger();
+
+  CallWatchdog(Clock clock, TransactionRegistry registry) {
+    this.clock = clock;
+    this.registry = registry;
+  }
+
+  /** Must be called after a call has been added to the registry. */
+  void watchCalls() {
+    if (!isScheduled.get() && clock.isRealTime() && isScheduled.compareAndSet(false, true)) {
+      CommitCall oldest = registry.getOldestCall();
+      long delayNanos =
+          oldest == null ? 0 : oldest.deadlineNanos + GRACE_NANOS - clock.getMonotonicNanos();
+      CompletableFuture.delayedExecutor(
+              Math.max(delayNanos, RECHECK_NANOS),
+              NANOSECONDS,
+              ClientRuntime.getBackgroundExecutor())
+          .execute(this::expireOverdueCalls);
+    }
+  }
+
+  /**
+   * The callback that blocks the loop may block a worker too, so each round doubles the workers.
+   */
+  private void expireOverdueCalls() {
+    Queue<CommitCall> calls =
+        new ConcurrentLinkedQueue<>(
+            registry.getCallsDueBy(clock.getMonotonicNanos() - GRACE_NANOS));
+    for (int count = Math.min(calls.size(), workerCount.get() + 1); count > 0; count--) {
+      workerCount.incrementAndGet();
+      ClientRuntime.getBackgroundExecutor().execute(() -> expireCalls(calls));
+    }
+    isScheduled.set(false);
+    if (registry.hasCalls()) {
+      watchCalls();
+    }
+  }
+
+  private void expireCalls(Queue<CommitCall> calls) {
+    for (CommitCall call = calls.poll(); call != null; call = calls.poll()) {
+      call.expireAtDeadline();
+    }
+    workerCount.decrementAndGet();
+  }
+}

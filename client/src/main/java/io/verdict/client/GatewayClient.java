@@ -1,0 +1,277 @@
+package io.verdict.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.cluster.MetadataFollower;
+import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Description;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
+import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
+import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.ClientTiming;
+import java.util.Arrays;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's view of the cluster and its path to all leaders, both through a gateway. Confined to
+ * the event loop.
+ */
+final class GatewayClient implements GatewayPool.Owner {
+  /** Resends per second after errors. Thousands of producers may be resending to one node. */
+  private static final int RESEND_RATE = 100;
+
+  /** Timeouts allow for a link of 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
+  private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
+
+  /** Receives the events of the cluster. */
+  interface Listener {
+    /** Called after the description or the metadata changed, with the affected partitions. */
+    void onMetadataChange(int[] changedGroupIds);
+
+    default void onQuorumEvidence() {}
+
+    /** Called after the requests to leaders with a new route have been resent. */
+    default void onRouteChange() {}
+
+    default void onResponse(Message message) {}
+  }
+
+  /** Resends all of the producer's requests. */
+  final RetryScheduler retries;
+
+  private final EventLoop loop;
+  private final MetadataFollower follower = new MetadataFollower();
+  private final GatewayPool pool;
+  private final EventLoop.Timer timer;
+  private Listener listener;
+  private @Nullable ClusterDescription description;
+
+  /** By shard, a monotonic time after which it had a quorum. It ages while this process pauses. */
+  private long[] confirmationNanos = {};
+
+  private boolean[] diskFullFlags = {};
+  private long unacknowledgedBytes;
+  private long lastProbeNanos;
+  private long nextLeaderProbeNanos;
+
+  GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+    retries =
+        new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
+    retries.setTransferTime(this::getTransferNanos);
+    pool = new GatewayPool(loop, config.getBootstrapAddresses(), this);
+    timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
+    pool.checkGateways();
+  }
+
+  void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public @Nullable ClusterDescription getDescription() {
+    return description;
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return follower.getImage();
+  }
+
+  ClientTiming getTiming() {
+    return new ClientTiming(getMetadata().getTiming());
+  }
+
+  /** As {@link io.verdict.protocol.cluster.ClusterView#hasQuorum}, for a shard or a partition. */
+  boolean hasQuorum(int groupId) {
+    return GroupIds.isPartition(groupId)
+        ? follower.hasPartitionQuorum(groupId)
+        : loop.getMonotonicNanos() < getQuorumExpiryNanos(groupId);
+  }
+
+  /** Returns the monotonic time until which {@link #hasQuorum} holds for a shard. */
+  long getQuorumExpiryNanos(int shardGroupId) {
+    return confirmationNanos[GroupIds.getShard(shardGroupId)]
+        + getMetadata().getTiming().getQuorumEvidenceNanos();
+  }
+
+  /** Records that a shard had a quorum after the monotonic time {@code timeNanos}. */
+  void recordQuorum(int shard, long timeNanos) {
+    confirmationNanos[shard] = Math.max(confirmationNanos[shard], timeNanos);
+  }
+
+  /** Returns whether a shard's leader has announced that no majority has free disk space. */
+  boolean isDiskFull(int shardGroupId) {
+    return diskFullFlags[GroupIds.getShard(shardGroupId)];
+  }
+
+  /** Returns the gateway's number of event loops, which is usually that of every broker. */
+  int getLoopCount() {
+    Connection gateway = pool.getActiveConnection();
+    return gateway == null ? 1 : gateway.getPeer().loopCount();
+  }
+
+  /** Returns the address and cause of the latest connection failure, for error messages. */
+  @Nullable String getLastConnectionError() {
+    return pool.getLastError();
+  }
+
+  boolean canSend() {
+    Connection gateway = pool.getActiveConnection();
+    return gateway != null && gateway.isWritable() && isClusterUpgraded();
+  }
+
+  /** Returns false if {@code message} was certainly not sent. */
+  boolean sendToLeader(int groupId, Message message) {
+    if (!canSend()) {
+      return false;
+    }
+    sendToGateway(new Forward(groupId, MessageCodec.INSTANCE.encode(message)));
+    return true;
+  }
+
+  /** As {@link #sendToLeader}, and tests the path to the leader after a timeout. */
+  boolean sendRequest(int groupId, Message message, RetryScheduler.Cause cause) {
+    if (cause == RetryScheduler.Cause.TIMEOUT) {
+      probeLeaders(groupId);
+    }
+    return sendToLeader(groupId, message);
+  }
+
+  /** Sends {@code message} once to each event loop that leads any of the groups. */
+  void sendToLeaders(int[] groupIds, Message message) {
+    if (canSend()) {
+      sendToGateway(new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message)));
+    }
+  }
+
+  /** Returns a table of requests to the leaders of their groups. */
+  <K, V> RequestTable<K, V> createRequestTable() {
+    return new RequestTable<>(
+        retries, (request, cause) -> sendRequest(request.getGroupId(), request.message, cause));
+  }
+
+  /** Moves to the standby gateway if only that one reaches the leader of one of the groups. */
+  void probeLeaders(int... groupIds) {
+    if (loop.getActiveNanos() >= nextLeaderProbeNanos && canSend()) {
+      nextLeaderProbeNanos = loop.getActiveNanos() + getTiming().getGatewayProbeIntervalNanos();
+      for (int groupId : groupIds) {
+        pool.comparePaths(groupId, getTransferNanos());
+      }
+    }
+  }
+
+  void addUnacknowledgedBytes(long byteCount) {
+    unacknowledgedBytes += byteCount;
+  }
+
+  /** Closes the connections and stops all resending, without calling the listener. */
+  void close() {
+    timer.cancel();
+    retries.clearRequests();
+    pool.close();
+  }
+
+  @Override
+  public void receiveMessage(Message message, boolean isFromActiveGateway) {
+    if (message instanceof GatewayStatus status) {
+      applyStatus(status);
+    } else if (message instanceof RoutesChanged routes) {
+      if (isFromActiveGateway) {
+        IntHashSet groupIds = new IntHashSet();
+        Arrays.stream(routes.groupIds()).forEach(groupIds::add);
+        retries.resendRequests(
+            request -> groupIds.contains(request.getGroupId()), RetryScheduler.Cause.ROUTE_CHANGE);
+        listener.onRouteChange();
+      }
+    } else if (message instanceof MetadataUpdate update) {
+      MetadataFollower.Change change = follower.applyUpdate(update);
+      if (change != null) {
+        listener.onMetadataChange(change.update().changedGroupIds());
+      }
+    } else if (message instanceof Description response) {
+      setDescription(response.description());
+    } else {
+      listener.onResponse(message);
+    }
+  }
+
+  @Override
+  public void onGatewayChange() {
+    retries.resendRequests(request -> true, RetryScheduler.Cause.RESET);
+    listener.onRouteChange();
+  }
+
+  boolean isClusterUpgraded() {
+    return getMetadata().getClusterVersion() >= Versions.V2;
+  }
+
+  private void sendToGateway(Message message) {
+    requireNonNull(pool.getActiveConnection()).send(message);
+  }
+
+  private long getTransferNanos() {
+    return unacknowledgedBytes * TRANSFER_NANOS_PER_BYTE;
+  }
+
+  private void setDescription(ClusterDescription received) {
+    if (description == null) {
+      confirmationNanos = new long[received.shardCount()];
+      Arrays.fill(confirmationNanos, NEVER_CONFIRMED);
+      diskFullFlags = new boolean[received.shardCount()];
+    }
+    description = received;
+    listener.onMetadataChange(new int[0]);
+  }
+
+  /** The network may have held the status for any time, so it is dated by the probe before it. */
+  private void applyStatus(GatewayStatus status) {
+    for (ShardEvidence evidence : status.shards()) {
+      long ageNanos = MILLISECONDS.toNanos(evidence.quorumAgeMillis());
+      recordQuorum(evidence.shard(), status.requestNanos() - ageNanos);
+      if (ageNanos < getMetadata().getTiming().getQuorumEvidenceNanos()) {
+        diskFullFlags[evidence.shard()] = evidence.diskFull();
+      }
+    }
+    listener.onQuorumEvidence();
+  }
+
+  private void checkGateways() {
+    pool.checkGateways();
+    Connection gateway = pool.getActiveConnection();
+    if (gateway != null && isProbeDue(gateway)) {
+      lastProbeNanos = loop.getActiveNanos();
+      pool.comparePaths(PathComparisons.GATEWAY, getTransferNanos());
+    }
+  }
+
+  private boolean isProbeDue(Connection gateway) {
+    ClientTiming timing = getTiming();
+    long nowNanos = loop.getActiveNanos();
+    long oldestNanos = Arrays.stream(confirmationNanos).min().orElse(NEVER_CONFIRMED);
+    boolean needsEvidence =
+        loop.getMonotonicNanos() - oldestNanos > timing.getEvidenceRenewalNanos();
+    long intervalNanos =
+        needsEvidence ? timing.base().getRoundTripNanos() : timing.getGatewayProbeIntervalNanos();
+    return nowNanos - lastProbeNanos >= intervalNanos
+        || (retries.hasRequests()
+            && nowNanos - gateway.getLastReceiveNanos() >= timing.getGatewayCheckNanos());
+  }
+}

@@ -1,0 +1,62 @@
+package io.verdict.protocol.cluster;
+
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of the metadata that several sources update. The first to send a version supplies it. */
+public final class MetadataFollower {
+  /** An update that has been applied. */
+  public record Change(MetadataDelta delta, MetadataImage.Update update) {}
+
+  private final MetadataImage image = new MetadataImage();
+
+  /** Saves every write the cache misses of looking up its partition's replicas. */
+  private boolean areAllBrokersAlive;
+
+  public MetadataImage getImage() {
+    return image;
+  }
+
+  /** Returns null if the image already has the version of {@code message}. */
+  public @Nullable Change applyUpdate(MetadataUpdate message) {
+    boolean isSnapshot = message.baseVersion() == 0;
+    if (message.version() <= image.getVersion()
+        || (!isSnapshot && message.baseVersion() != image.getVersion())) {
+      return null;
+    }
+    MetadataDelta delta = MetadataDelta.CODEC.decode(message.delta());
+    MetadataImage.Update update =
+        isSnapshot
+            ? image.applySnapshot(message.version(), delta)
+            : image.applyDelta(message.version(), delta);
+    areAllBrokersAlive = image.getBrokers().stream().allMatch(BrokerMetadata::alive);
+    return new Change(delta, update);
+  }
+
+  /** Returns whether a partition exists, and a majority of its replicas is alive. */
+  public boolean hasPartitionQuorum(int groupId) {
+    PartitionMetadata partition = image.getPartition(groupId);
+    if (partition == null) {
+      return false;
+    }
+    if (areAllBrokersAlive) {
+      return true;
+    }
+    int aliveCount = 0;
+    for (int nodeId : partition.replicaNodeIds()) {
+      aliveCount += isBrokerAlive(nodeId) ? 1 : 0;
+    }
+    // During a reassignment the voters are unknown here, so this errs towards a quorum.
+    return 2 * aliveCount > partition.targetNodeIds().length
+        || (aliveCount > 0 && partition.isReassigning());
+  }
+
+  boolean isBrokerAlive(int nodeId) {
+    BrokerMetadata broker = image.getBroker(nodeId);
+    return broker != null && broker.alive();
+  }
+}

@@ -1,0 +1,303 @@
+package io.verdict.protocol.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.protocol.timing.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends idempotent requests until their owner removes them: at once when their route changes, after
+ * a backoff when they are refused, and after a timeout that follows the measured response times.
+ * One timer serves all requests. Confined to the event loop.
+ */
+public final class RetryScheduler implements ClusterView.Listener {
+  private static final int MAX_DOUBLINGS = 10;
+  private static final long MAX_EXTENDED_BACKOFF_NANOS = SECONDS.toNanos(1);
+
+  /** Bounds how often the pending requests are scanned. */
+  private static final long MIN_TIMER_DELAY_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Why a request is sent. */
+  public enum Cause {
+    START,
+    BACKOFF,
+    TIMEOUT,
+    ROUTE_CHANGE,
+    /** Every request is being resent, in the order in which they were added. */
+    RESET
+  }
+
+  /**
+   * The delays after refusals, which double from {@code initialNanos} to {@code maxNanos}.
+   *
+   * @param resendRate {@code maxNanos} grows, up to 1 s, so that fewer requests than this are
+   *     resent per second
+   */
+  public record Backoff(long initialNanos, long maxNanos, int resendRate) {
+    public static final Backoff DEFAULT =
+        new Backoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(200), 10_000);
+  }
+
+  /** A request to one group, or several that are resent together. */
+  public abstract static class Request {
+    private @Nullable Request previous;
+    private @Nullable Request next;
+    private boolean isPending;
+    private boolean isBackingOff;
+    private int failureCount;
+    private int timeoutCount;
+    private long dueNanos;
+
+    /** When the request was added, made progress or had its route changed. */
+    private long waitStartNanos;
+
+    /** Returns the group whose route change causes a resend. */
+    public abstract int getGroupId();
+
+    /** Returns false if the request could not be sent, which starts a backoff. */
+    protected abstract boolean sendRequest(Cause cause);
+
+    public final boolean isBackingOff() {
+      return isBackingOff;
+    }
+  }
+
+  private final EventLoop loop;
+  private final Supplier<Timing> timing;
+  private final Backoff backoff;
+  private LongSupplier transferNanos = () -> 0;
+
+  /** A list in the order of addition. It is intrusive, because every write passes through it. */
+  private @Nullable Request first;
+
+  private @Nullable Request last;
+  private EventLoop.@Nullable Timer timer;
+  private long timerNanos = Long.MAX_VALUE;
+
+  /** The requests that had been refused when the timer last fired. */
+  private int failingCount;
+
+  /** The longest response times of the current and the previous period, or -1. */
+  private long maxResponseNanos = -1;
+
+  private long previousMaxResponseNanos = -1;
+  private long periodEndNanos;
+
+  public RetryScheduler(EventLoop loop, Supplier<Timing> timing, Backoff backoff) {
+    this.loop = loop;
+    this.timing = timing;
+    this.backoff = backoff;
+  }
+
+  /** Returns a scheduler that follows the routes of {@code cluster}. */
+  public static RetryScheduler followCluster(EventLoop loop, ClusterView cluster, Backoff backoff) {
+    RetryScheduler scheduler = new RetryScheduler(loop, cluster::getTiming, backoff);
+    cluster.addListener(scheduler);
+    return scheduler;
+  }
+
+  public static boolean isRetriable(ErrorCode error) {
+    return switch (error) {
+      case NOT_LEADER, NO_QUORUM, OVERLOADED, DISK_FULL, TIMED_OUT -> true;
+      default -> false;
+    };
+  }
+
+  /** Lengthens each timeout by the time that the sender's unacknowledged data may need. */
+  public void setTransferTime(LongSupplier getTransferNanos) {
+    transferNanos = getTransferNanos;
+  }
+
+  /** Adds {@code request}, which must not be pending, and sends it. */
+  public void startRequest(Request request) {
+    addSentRequest(request);
+    if (!request.sendRequest(Cause.START)) {
+      resendAfterBackoff(request);
+    }
+  }
+
+  /** Adds {@code request}, whose first copy the caller sends. */
+  public void addSentRequest(Request request) {
+    request.isPending = true;
+    request.previous = last;
+    if (last == null) {
+      first = request;
+    } else {
+      last.next = request;
+    }
+    last = request;
+    request.waitStartNanos = loop.getMonotonicNanos();
+    startTimeout(request, request.waitStartNanos);
+  }
+
+  /** Stops resending {@code request}. Idempotent. */
+  public void removeRequest(Request request) {
+    if (!request.isPending) {
+      return;
+    }
+    request.isPending = false;
+    if (request.previous == null) {
+      first = request.next;
+    } else {
+      request.previous.next = request.next;
+    }
+    if (request.next == null) {
+      last = request.previous;
+    } else {
+      request.next.previous = request.previous;
+    }
+    request.previous = null;
+    request.next = null;
+  }
+
+  /** Adapts the timeout to a request's response time, counted from its latest route change. */
+  public void recordResponseTime(long responseNanos) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos >= periodEndNanos) {
+      periodEndNanos = nowNanos + new ClientTiming(timing.get()).getMaxResendNanos();
+      previousMaxResponseNanos = maxResponseNanos;
+      maxResponseNanos = 0;
+    }
+    maxResponseNanos = Math.max(maxResponseNanos, responseNanos);
+  }
+
+  /** Returns how long {@code request} has waited for its current destination. */
+  public long getWaitNanos(Request request) {
+    return loop.getMonotonicNanos() - request.waitStartNanos;
+  }
+
+  /** Restarts the timeout, because the receiver is working through the request's messages. */
+  public void recordProgress(Request request) {
+    restartWait(request);
+    if (request.isPending && !request.isBackingOff) {
+      startTimeout(request, request.waitStartNanos);
+    }
+  }
+
+  /** Starts a backoff after a retriable error, unless one is running. */
+  public void resendAfterBackoff(Request request) {
+    if (request.isPending && !request.isBackingOff) {
+      request.isBackingOff = true;
+      long extendedNanos =
+          Math.min(
+              SECONDS.toNanos(failingCount) / backoff.resendRate(), MAX_EXTENDED_BACKOFF_NANOS);
+      long delayNanos =
+          Math.min(
+              backoff.initialNanos() << Math.min(request.failureCount++, MAX_DOUBLINGS),
+              Math.max(backoff.maxNanos(), extendedNanos));
+      setDueTime(request, loop.getMonotonicNanos() + delayNanos);
+    }
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    resendRequests(request -> request.getGroupId() == groupId, Cause.ROUTE_CHANGE);
+  }
+
+  /** Resends the matching requests now, and forgets their failures at the previous destination. */
+  public void resendRequests(Predicate<Request> filter, Cause cause) {
+    for (Request request : listRequests(filter)) {
+      restartWait(request);
+      resendRequest(request, cause);
+    }
+  }
+
+  public boolean hasRequests() {
+    return first != null;
+  }
+
+  /** Removes all requests. */
+  public void clearRequests() {
+    while (first != null) {
+      removeRequest(first);
+    }
+    cancelTimer();
+  }
+
+  /** Returns a copy, because sending a request may add and remove others. */
+  private List<Request> listRequests(Predicate<Request> filter) {
+    List<Request> requests = new ArrayList<>();
+    for (Request request = first; request != null; request = request.next) {
+      if (filter.test(request)) {
+        requests.add(request);
+      }
+    }
+    return requests;
+  }
+
+  private void restartWait(Request request) {
+    request.failureCount = 0;
+    request.timeoutCount = 0;
+    request.waitStartNanos = loop.getMonotonicNanos();
+  }
+
+  private void resendRequest(Request request, Cause cause) {
+    if (request.isPending) {
+      startTimeout(request, loop.getMonotonicNanos());
+      if (!request.sendRequest(cause)) {
+        resendAfterBackoff(request);
+      }
+    }
+  }
+
+  /** A mean would hide one saturated leader among many, and resends would add to its load. */
+  private void startTimeout(Request request, long nowNanos) {
+    ClientTiming limits = new ClientTiming(timing.get());
+    long longestNanos = Math.max(maxResponseNanos, previousMaxResponseNanos);
+    long timeoutNanos = longestNanos < 0 ? limits.getInitialResendNanos() : longestNanos * 3 / 2;
+    timeoutNanos = Math.max(timeoutNanos, limits.getMinResendNanos()) + transferNanos.getAsLong();
+    timeoutNanos <<= Math.min(request.timeoutCount, MAX_DOUBLINGS);
+    request.isBackingOff = false;
+    setDueTime(request, nowNanos + Math.min(timeoutNanos, limits.getMaxResendNanos()));
+  }
+
+  private void setDueTime(Request request, long dueNanos) {
+    request.dueNanos = dueNanos;
+    scheduleTimer(dueNanos);
+  }
+
+  private void scheduleTimer(long dueNanos) {
+    if (dueNanos < timerNanos) {
+      cancelTimer();
+      timerNanos = dueNanos;
+      long delayNanos = Math.max(dueNanos - loop.getMonotonicNanos(), MIN_TIMER_DELAY_NANOS);
+      timer = loop.schedule(delayNanos, this::resendDueRequests);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    timerNanos = Long.MAX_VALUE;
+  }
+
+  private void resendDueRequests() {
+    timer = null;
+    timerNanos = Long.MAX_VALUE;
+    long nowNanos = loop.getMonotonicNanos();
+    long nextDueNanos = Long.MAX_VALUE;
+    failingCount = 0;
+    for (Request request = first; request != null; request = request.next) {
+      failingCount += request.failureCount > 0 ? 1 : 0;
+      if (request.dueNanos > nowNanos) {
+        nextDueNanos = Math.min(nextDueNanos, request.dueNanos);
+      }
+    }
+    scheduleTimer(nextDueNanos);
+    for (Request request : listRequests(candidate -> candidate.dueNanos <= nowNanos)) {
+      request.timeoutCount += request.isBackingOff ? 0 : 1;
+      resendRequest(request, request.isBackingOff ? Cause.BACKOFF : Cause.TIMEOUT);
+    }
+  }
+}

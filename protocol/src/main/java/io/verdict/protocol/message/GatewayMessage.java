@@ -1,0 +1,125 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.List;
+
+/**
+ * The path of a native producer, which reaches all leaders through one node: its gateway. Nested
+ * messages stay encoded, so a gateway forwards types that it does not know.
+ */
+public sealed interface GatewayMessage extends Message {
+  /**
+   * Makes the receiver a gateway of this connection. It sends the cluster's description, every
+   * metadata version after {@code metadataVersion}, and {@link RoutesChanged}.
+   */
+  @Tag(1)
+  record AttachProducer(long metadataVersion) implements GatewayMessage {}
+
+  /** Asks for a {@link GatewayStatus}. {@code requestNanos} is the sender's monotonic time. */
+  @Tag(2)
+  record ProbeGateway(long requestNanos) implements GatewayMessage {}
+
+  /**
+   * Answers {@link ProbeGateway}, and is repeated when a shard has a new leader.
+   *
+   * @param requestNanos that of the latest probe that preceded this message
+   */
+  @Tag(3)
+  record GatewayStatus(long requestNanos, List<ShardEvidence> shards) implements GatewayMessage {}
+
+  /**
+   * What a gateway knows about a shard whose leader has answered it.
+   *
+   * @param quorumAgeMillis an upper bound on the time since a majority confirmed that leader
+   */
+  record ShardEvidence(int shard, long quorumAgeMillis, boolean diskFull) {}
+
+  /** Tells a producer that its earlier messages to these groups may have been lost. */
+  @Tag(4)
+  record RoutesChanged(int[] groupIds) implements GatewayMessage {}
+
+  /** Asks the gateway to pass {@code message} to the leader of a group, at most once. */
+  @Tag(5)
+  record Forward(int groupId, byte[] message) implements GatewayMessage {}
+
+  /** Like {@link Forward}, with one copy for each event loop that leads any of the groups. */
+  @Tag(6)
+  record ForwardToLeaders(int[] groupIds, byte[] message) implements GatewayMessage {}
+
+  /** Carries a leader's message from the gateway to the producer. */
+  @Tag(7)
+  record LeaderResponse(byte[] message) implements GatewayMessage {}
+
+  /** Tests the path to a group's leader, which sends this message back. */
+  @Tag(8)
+  record ProbeLeader(int groupId, long requestNanos) implements GatewayMessage {}
+
+  /**
+   * A producer's connection to its gateway.
+   *
+   * @param clientId random, so that no other gateway or later process uses it
+   */
+  record ClientIdentity(long clientId, String principal, int wireVersion) {}
+
+  /** Carries a producer's message from the gateway to a leader, which must authorize it. */
+  @Tag(9)
+  record ClientRequest(ClientIdentity client, byte[] message) implements GatewayMessage, NodeOnly {}
+
+  /** Carries a message for a producer from a leader to the gateway. */
+  @Tag(10)
+  record ClientResponse(long clientId, byte[] message) implements GatewayMessage, NodeOnly {}
+
+  /** Tells a leader that a producer's connection to the gateway has closed. */
+  @Tag(11)
+  record ClientClosed(long clientId) implements GatewayMessage, NodeOnly {}
+
+  /**
+   * One of a transaction's last writes. A refusal goes to the producer as usual, but the
+   * acknowledgement goes to the shard, as a {@link WriteVote}.
+   */
+  @Tag(12)
+  record VotingWrite(BrokerMessage.Write write, CommitPart part) implements GatewayMessage {}
+
+  /**
+   * One of the {@code count} conditions of a commit request.
+   *
+   * @param commitRequest the encoded request if {@code index} is 0, and otherwise empty
+   */
+  record CommitPart(int index, int count, byte[] commitRequest) {
+    public static final int MAX_COUNT = Long.SIZE;
+
+    private static final int MAX_REQUEST_BYTES = 1_024;
+
+    public CommitPart {
+      if (index < 0
+          || index >= count
+          || count > MAX_COUNT
+          || commitRequest.length > MAX_REQUEST_BYTES) {
+        throw new IllegalArgumentException(
+            "Invalid commit part: index=%d, count=%d, request of %d bytes"
+                .formatted(index, count, commitRequest.length));
+      }
+    }
+  }
+
+  /** Tells a shard that a {@link VotingWrite} is fsynced on a majority of its partition. */
+  @Tag(13)
+  record WriteVote(
+      TransactionId transactionId,
+      CommitPart part,
+      long baseOffset,
+      int gatewayId,
+      int gatewayLoopIndex,
+      ClientIdentity client)
+      implements GatewayMessage, NodeOnly {}
+
+  /**
+   * Acknowledges all voting writes of a transaction, before the answer to its commit request.
+   *
+   * @param baseOffsets as in {@code WriteResponse}, by part index
+   */
+  @Tag(14)
+  record WritesAcknowledged(TransactionId transactionId, long[] baseOffsets)
+      implements GatewayMessage {}
+}

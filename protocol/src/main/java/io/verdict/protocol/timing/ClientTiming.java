@@ -1,0 +1,88 @@
+package io.verdict.protocol.timing;
+
+/** The timeouts with which clients and nodes find leaders and resend requests. */
+public record ClientTiming(Timing base) {
+  /**
+   * Returns the shortest response timeout. A faster network must not make a pause cause resends.
+   */
+  public long getMinResendNanos() {
+    return base.getResponseNanos() + base.getRoundTripNanos() / 2;
+  }
+
+  /** Returns the response timeout before any measurement: that of a commit's two quorum rounds. */
+  public long getInitialResendNanos() {
+    return 2 * base.getDurableResponseNanos();
+  }
+
+  /** Returns the longest response timeout, which leaves a commit call time for two resends. */
+  public long getMaxResendNanos() {
+    return 4 * base.getDurableResponseNanos();
+  }
+
+  /** Returns the interval of a producer's checks of its gateways. */
+  public long getGatewayCheckNanos() {
+    return base.getResponseNanos() / 4;
+  }
+
+  /** Returns by how much a gateway must lose against its standby. It exceeds the jitter. */
+  public long getGatewayMarginNanos() {
+    return base.getRoundTripNanos() + base.getProcessPauseNanos() / 2;
+  }
+
+  /** Returns the longest time between two comparisons of the gateways. */
+  public long getGatewayProbeIntervalNanos() {
+    return 2 * base.getDurableResponseNanos();
+  }
+
+  /** Returns the delay before a producer's next attempt to connect, after some that failed. */
+  public long getGatewayAttemptDelayNanos(int attemptCount, boolean hasGateway) {
+    long maxNanos = hasGateway ? getGatewayProbeIntervalNanos() : base.getRoundTripNanos();
+    return Math.min(Math.max(attemptCount - 2L, 0) * (base.getRoundTripNanos() / 10), maxNanos);
+  }
+
+  /** Returns the interval at which a gateway renews its evidence of the shards' quorums. */
+  public long getEvidencePollNanos() {
+    return base.getResponseNanos();
+  }
+
+  /** Returns the age at which a producer renews its evidence, whose rest must span an election. */
+  public long getEvidenceRenewalNanos() {
+    return base.getDurableResponseNanos() + base.getResponseNanos();
+  }
+
+  /** Returns the response time above which a commit, of 4 round trips, has waited in a queue. */
+  public long getQueueingThresholdNanos() {
+    return Math.max(
+        base.getDurableResponseNanos(), 3 * base.getRoundTripNanos() + base.getResponseNanos());
+  }
+
+  /** Returns how long a queue must last to be an overload. Stalls and failovers end sooner. */
+  public long getStandingQueueNanos() {
+    return 2 * base.getDurableResponseNanos();
+  }
+
+  /** Returns the silence after which a connection in use is tested. */
+  public long getPingAfterNanos() {
+    return 3 * base.getDurableResponseNanos();
+  }
+
+  /** Returns how long a handshake or a test may stay unanswered before a reconnect. */
+  public long getConnectionTimeoutNanos() {
+    return 6 * base.getDurableResponseNanos();
+  }
+
+  /** Returns the longest delay between attempts to connect. A new leader is tried at once. */
+  public long getMaxReconnectBackoffNanos() {
+    return 2 * base.getResponseNanos();
+  }
+
+  /** Returns the silence after which a controller has missed two announcements. */
+  public long getControllerSilenceNanos() {
+    return 2 * getAnnouncementIntervalNanos() + base.getRoundTripNanos();
+  }
+
+  /** Returns the interval at which a controller announces its leaderships. */
+  public long getAnnouncementIntervalNanos() {
+    return 2 * base.getResponseNanos();
+  }
+}

@@ -1,0 +1,226 @@
+package io.verdict.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Description;
+import io.verdict.protocol.message.ControllerMessage.ProtocolError;
+import io.verdict.protocol.message.GatewayMessage.AttachProducer;
+import io.verdict.protocol.message.GatewayMessage.ClientClosed;
+import io.verdict.protocol.message.GatewayMessage.ClientIdentity;
+import io.verdict.protocol.message.GatewayMessage.ClientRequest;
+import io.verdict.protocol.message.GatewayMessage.ClientResponse;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
+import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
+import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
+import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
+import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Network;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.MetadataFeed;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the producers that are attached to one event loop: it forwards their messages, and gives
+ * them the metadata and evidence of the shards' quorums. It keeps nothing per request and decides
+ * nothing, so a producer can move to another gateway at any time. See journal/gateway.md.
+ */
+public final class Gateway implements ClusterView.Listener {
+  /** Above the largest write, and leaves room for an envelope. */
+  public static final int MAX_NESTED_BYTES = Network.MAX_MESSAGE_BYTES / 2;
+
+  private static final class Producer {
+    final Connection connection;
+    final ClientIdentity identity;
+    long probeNanos;
+
+    /** False for a standby connection, which no leader knows. */
+    boolean hasForwarded;
+
+    Producer(Connection connection, long clientId) {
+      this.connection = connection;
+      Peer peer = connection.getPeer();
+      identity = new ClientIdentity(clientId, peer.principal(), peer.wireVersion());
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClusterClient cluster;
+  private final MetadataFeed feed;
+  private final ForwardingQueues queues;
+  private final Map<Connection, Producer> producers = new LinkedHashMap<>();
+  private final Long2ObjectHashMap<Producer> producersByClientId = new Long2ObjectHashMap<>();
+  private final IntArrayList reroutedGroupIds = new IntArrayList();
+
+  private Gateway(LoopContext context, ClusterClient cluster) {
+    this.cluster = cluster;
+    loop = context.loop();
+    feed = new MetadataFeed(cluster.getMetadata(), context.authorizer().getPolicy());
+    queues = new ForwardingQueues(loop);
+  }
+
+  /** Makes an event loop a gateway, and a destination of other gateways. */
+  public static void startGateway(LoopContext context, ClusterClient cluster) {
+    Gateway gateway = new Gateway(context, cluster);
+    MessageDispatcher dispatcher = context.dispatcher();
+    dispatcher.register(AttachProducer.class, gateway::attachProducer);
+    dispatcher.register(ProbeGateway.class, gateway::answerProbe);
+    dispatcher.register(Forward.class, gateway::forwardToLeader);
+    dispatcher.register(ForwardToLeaders.class, gateway::forwardToLeaders);
+    dispatcher.register(
+        ClientResponse.class, (leader, response) -> gateway.relayResponse(response));
+    dispatcher.addCloseListener((connection, reason) -> gateway.removeConnection(connection));
+    cluster.addListener(gateway);
+    long intervalNanos = new ClientTiming(cluster.getTiming()).getEvidencePollNanos();
+    context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
+    new RemoteClients(dispatcher).registerHandlers();
+  }
+
+  @Override
+  public void onMetadataDelta(long baseVersion, MetadataDelta delta) {
+    if (baseVersion == 0 || producers.isEmpty()) {
+      feed.discardDeltas();
+    } else {
+      feed.addDelta(baseVersion, delta);
+    }
+    feed.publishUpdates();
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    if (!producers.isEmpty()) {
+      if (reroutedGroupIds.isEmpty()) {
+        loop.runBeforeFlush(this::announceRoutes);
+      }
+      reroutedGroupIds.addInt(groupId);
+    }
+  }
+
+  private void attachProducer(Connection connection, AttachProducer request) {
+    if (!connection.isOpen() || producers.containsKey(connection)) {
+      return;
+    }
+    if (producers.isEmpty()) {
+      cluster.pollControllers();
+    }
+    Producer producer = new Producer(connection, loop.getRandom().nextLong());
+    producers.put(connection, producer);
+    producersByClientId.put(producer.identity.clientId(), producer);
+    connection.send(new Description(requireNonNull(cluster.getDescription())));
+    feed.addSubscriber(connection, request.metadataVersion());
+  }
+
+  private void removeConnection(Connection connection) {
+    queues.removeLeader(connection);
+    Producer producer = producers.remove(connection);
+    if (producer != null) {
+      producersByClientId.remove(producer.identity.clientId());
+      feed.removeSubscriber(connection);
+      if (producer.hasForwarded) {
+        queues.sendToAllLeaders(new ClientClosed(producer.identity.clientId()));
+      }
+    }
+  }
+
+  private void forwardToLeader(Connection connection, Forward request) {
+    Producer producer = admitMessage(connection, request.message(), 1);
+    Connection leader = producer == null ? null : getLeaderConnection(request.groupId());
+    if (producer != null && leader != null) {
+      queues.sendRequest(leader, new ClientRequest(producer.identity, request.message()));
+    }
+  }
+
+  private void forwardToLeaders(Connection connection, ForwardToLeaders request) {
+    Producer producer = admitMessage(connection, request.message(), request.groupIds().length);
+    if (producer == null) {
+      return;
+    }
+    Set<Connection> leaders = new HashSet<>();
+    for (int groupId : request.groupIds()) {
+      Connection leader = getLeaderConnection(groupId);
+      if (leader != null && leaders.add(leader)) {
+        queues.sendRequest(leader, new ClientRequest(producer.identity, request.message()));
+      }
+    }
+  }
+
+  /** Returns the sender, or closes its connection and returns null. */
+  private @Nullable Producer admitMessage(Connection connection, byte[] message, int groupCount) {
+    Producer producer = producers.get(connection);
+    String defect;
+    if (producer == null) {
+      defect = "AttachProducer must precede a message to forward";
+    } else if ((message.length + 1L) * groupCount > MAX_NESTED_BYTES) {
+      defect = "The messages to forward exceed the limit of " + MAX_NESTED_BYTES + " bytes";
+    } else if (cluster.getMetadata().getClusterVersion() < Versions.V2) {
+      defect = "This node has not yet seen cluster version " + Versions.V2;
+    } else {
+      producer.hasForwarded = true;
+      return producer;
+    }
+    connection.send(new ProtocolError(defect));
+    connection.close();
+    return null;
+  }
+
+  /** After a null result, {@link #onRouteChange} is called once there is a connection. */
+  private @Nullable Connection getLeaderConnection(int groupId) {
+    return cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+  }
+
+  private void relayResponse(ClientResponse response) {
+    Producer producer = producersByClientId.get(response.clientId());
+    if (producer != null) {
+      producer.connection.send(new LeaderResponse(response.message()));
+    }
+  }
+
+  private void answerProbe(Connection connection, ProbeGateway probe) {
+    Producer producer = producers.get(connection);
+    if (producer != null) {
+      producer.probeNanos = probe.requestNanos();
+      connection.send(new GatewayStatus(probe.requestNanos(), cluster.getShardEvidence()));
+    }
+  }
+
+  private void announceRoutes() {
+    RoutesChanged announcement = new RoutesChanged(reroutedGroupIds.toIntArray());
+    reroutedGroupIds.clear();
+    boolean hasElection = !Arrays.stream(announcement.groupIds()).allMatch(GroupIds::isPartition);
+    List<ShardEvidence> evidence = cluster.getShardEvidence();
+    for (Producer producer : producers.values()) {
+      if (hasElection) {
+        producer.connection.send(new GatewayStatus(producer.probeNanos, evidence));
+      }
+      if (producer.hasForwarded) {
+        producer.connection.send(announcement);
+      }
+    }
+  }
+
+  private void runTimers() {
+    if (!producers.isEmpty()) {
+      cluster.pollControllers();
+      feed.publishUpdates();
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.verdict.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.codec.MalformedDataException;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.GatewayMessage.ClientIdentity;
+import io.verdict.protocol.message.GatewayMessage.ClientResponse;
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.GatewayMessage.WriteVote;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.transaction.TransactionId;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's end of the path to one producer, through that producer's gateway. */
+public final class RemoteClient implements Connection {
+  private final Connection gateway;
+  private final ClientIdentity identity;
+  private final Peer peer;
+  private long lastReceiveNanos;
+  private boolean isDisconnected;
+
+  RemoteClient(Connection gateway, ClientIdentity identity) {
+    this.gateway = gateway;
+    this.identity = identity;
+    peer = createPeer(identity);
+  }
+
+  /** A producer must not acquire the permissions of the nodes that carry its request. */
+  public static Peer createPeer(ClientIdentity identity) {
+    return new Peer(null, identity.principal(), 0, 1, identity.wireVersion());
+  }
+
+  /**
+   * Returns a producer's nested request, or null if it is malformed or needs its own connection.
+   */
+  public static @Nullable Message decodeRequest(byte[] encoded) {
+    try {
+      Message message = MessageCodec.INSTANCE.decode(encoded);
+      boolean isForwardable =
+          message instanceof VotingWrite
+              || message instanceof CoordinatorMessage
+              || message instanceof BrokerMessage
+              || message instanceof ProbeLeader;
+      return isForwardable ? message : null;
+    } catch (MalformedDataException exception) {
+      return null;
+    }
+  }
+
+  /** Returns a vote with which the shard can answer this producer. */
+  public WriteVote createVote(TransactionId transactionId, CommitPart part, long baseOffset) {
+    Peer gatewayPeer = gateway.getPeer();
+    int gatewayId = requireNonNull(gatewayPeer.node()).nodeId();
+    return new WriteVote(
+        transactionId, part, baseOffset, gatewayId, gatewayPeer.loopIndex(), identity);
+  }
+
+  void recordRequest() {
+    lastReceiveNanos = gateway.getLastReceiveNanos();
+  }
+
+  void markDisconnected() {
+    isDisconnected = true;
+  }
+
+  @Override
+  public void send(Message message) {
+    byte[] encoded = MessageCodec.INSTANCE.encode(message);
+    if (encoded.length <= Gateway.MAX_NESTED_BYTES && gateway.isWritable()) {
+      gateway.send(new ClientResponse(identity.clientId(), encoded));
+    }
+  }
+
+  /** Stays true when only the gateway fails, because the producer then moves to another one. */
+  @Override
+  public boolean isOpen() {
+    return !isDisconnected;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return gateway.isWritable();
+  }
+
+  @Override
+  public Peer getPeer() {
+    return peer;
+  }
+
+  @Override
+  public long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
+  /** Does nothing, because other producers share the gateway's connection. */
+  @Override
+  public void close() {}
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(identity.clientId());
+  }
+}
