@@ -96,7 +96,7 @@ public final class NettyLoop implements EventLoop {
 
   @Override
   public PacketCounts getPacketCounts() {
-    return TcpStatistics.readCounts();
+    return network.getPacketCounts();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.security.Authenticator;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +63,7 @@ public final class NettyNetwork implements Network {
 
   private volatile ChannelInterceptor interceptor = (channel, remoteNode, loop) -> {};
   private volatile long wallClockOffsetMillis;
+  private volatile @Nullable Supplier<PacketCounts> packetCounter;
 
   public NettyNetwork(String name, int loopCount, Consumer<Throwable> fatalErrorHandler) {
     this(name, loopCount, CLIENT_MAX_PACING_INTERVAL, fatalErrorHandler);
@@ -221,6 +224,16 @@ public final class NettyNetwork implements Network {
 
   Handshake.Endpoint describeEndpoint(NettyLoop loop) {
     return new Handshake.Endpoint(identity, loop.loopIndex, loops.size());
+  }
+
+  /** Replaces the host's TCP counters while packet loss is injected; null restores them. */
+  public void setPacketCounter(@Nullable Supplier<PacketCounts> counter) {
+    packetCounter = counter;
+  }
+
+  PacketCounts getPacketCounts() {
+    Supplier<PacketCounts> counter = packetCounter;
+    return counter == null ? TcpStatistics.readCounts() : counter.get();
   }
 
   long getWallClockOffsetMillis() {

@@ -67,7 +67,17 @@ public record ReplicationTiming(Timing timing) {
     return 4 * timing.getDurableResponseNanos();
   }
 
-  /** Returns how long an appointee waits for entries before it asks another replica. */
+  /** Returns how long a snapshot download may make no progress before its source is changed. */
+  public long getDownloadStallNanos() {
+    return 4 * getFetchTimeoutNanos();
+  }
+
+  /** Returns the silence after which a new connection recovers sooner than TCP's backoff. */
+  public long getReconnectTimeoutNanos() {
+    return 10 * timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long a replica waits for entries or a snapshot chunk before it asks again. */
   public long getFetchTimeoutNanos() {
     return timing.getDurableResponseNanos();
   }

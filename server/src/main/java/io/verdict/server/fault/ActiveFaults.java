@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.fault.Fault;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.PacketCounts;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class ActiveFaults {
   private final Fault.@Nullable Delay delay;
   private final List<Fault.LinkDelay> linkDelays;
   private final List<Fault.Partition> partitions;
+  private final LongAdder sentPacketCount = new LongAdder();
+  private final LongAdder lostPacketCount = new LongAdder();
 
   ActiveFaults(List<Fault> faults) {
     this.faults = faults;
@@ -42,6 +46,16 @@ final class ActiveFaults {
     loss = getLast(selectFaults(faults, Fault.PacketLoss.class));
     linkDelays = selectFaults(faults, Fault.LinkDelay.class);
     partitions = selectFaults(faults, Fault.Partition.class);
+  }
+
+  void countPacket(boolean isLost) {
+    sentPacketCount.increment();
+    lostPacketCount.add(isLost ? 1 : 0);
+  }
+
+  /** Returns what the kernel would have counted if the injected loss were real. */
+  PacketCounts getPacketCounts() {
+    return new PacketCounts(sentPacketCount.sum(), lostPacketCount.sum());
   }
 
   long drawDelayNanos(int remoteNodeId, boolean inbound, RandomGenerator random) {

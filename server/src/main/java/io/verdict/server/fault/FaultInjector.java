@@ -183,6 +183,7 @@ public final class FaultInjector {
     ActiveFaults faults =
         new ActiveFaults(requestsById.values().stream().map(InjectFault::fault).toList());
     activeFaults = faults;
+    network.setPacketCounter(faults.loss == null ? null : faults::getPacketCounts);
     network.setWallClockOffsetMillis(
         faults.clockSkew == null ? 0 : faults.clockSkew.offsetMillis());
   }

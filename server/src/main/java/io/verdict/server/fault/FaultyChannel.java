@@ -130,7 +130,8 @@ final class FaultyChannel extends ChannelDuplexHandler {
       if (batchDueNanos == NOT_DRAWN) {
         batchDueNanos = nowNanos + active.drawDelayNanos(remoteNodeId, isInbound, loop.getRandom());
         if (!isInbound && active.loss != null) {
-          retransmission.sendPacket(nowNanos, active.loss.fraction(), loop.getRandom());
+          active.countPacket(
+              retransmission.sendPacket(nowNanos, active.loss.fraction(), loop.getRandom()));
         }
       }
       return !dueTimes.isEmpty()

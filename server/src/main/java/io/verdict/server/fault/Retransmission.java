@@ -24,7 +24,8 @@ final class Retransmission {
     return dueNanos;
   }
 
-  void sendPacket(long nowNanos, double lossFraction, RandomGenerator random) {
+  /** Returns whether the packet is lost. */
+  boolean sendPacket(long nowNanos, double lossFraction, RandomGenerator random) {
     boolean isLost = random.nextDouble() < lossFraction;
     if (dueNanos > nowNanos) {
       if (!isLost && random.nextDouble() >= lossFraction) {
@@ -38,5 +39,6 @@ final class Retransmission {
         dueNanos += timeoutNanos;
       }
     }
+    return isLost;
   }
 }

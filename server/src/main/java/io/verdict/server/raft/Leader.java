@@ -244,7 +244,7 @@ final class Leader {
 
   /** If so, another leader will take over or a follower will answer, and a retry may succeed. */
   private boolean mayMajorityHaveSpace() {
-    boolean isNewTerm = host.getNowNanos() - startNanos < host.getConfig().contactTimeoutNanos();
+    boolean isNewTerm = host.getNowNanos() - startNanos < host.getTiming().getContactTimeoutNanos();
     int voterCount = voter && !host.getStore().isDiskFull() ? 1 : 0;
     for (Replicator replicator : replicators) {
       // A new leader has not heard from every follower yet.
@@ -337,7 +337,7 @@ final class Leader {
     } else if (commitIndex > polledCommitIndex || commitProgressNanos == Long.MAX_VALUE) {
       commitProgressNanos = nowNanos;
     }
-    commitStalled = nowNanos - commitProgressNanos >= host.getConfig().stallTimeoutNanos();
+    commitStalled = nowNanos - commitProgressNanos >= host.getTiming().getStallTimeoutNanos();
     polledCommitIndex = commitIndex;
   }
 

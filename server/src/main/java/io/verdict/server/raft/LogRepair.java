@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
@@ -20,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private final RaftHost host;
   private final RaftReplica replica;
@@ -84,7 +82,7 @@ final class LogRepair {
   }
 
   private void startAttempt() {
-    retryNanos = host.getNowNanos() + RETRY_DELAY_NANOS;
+    retryNanos = host.getNowNanos() + host.getTiming().getFetchTimeoutNanos();
     List<Integer> peerIds = replica.getPeerIds();
     int peerIndex = Math.floorMod(requestCount++, Math.max(1, peerIds.size()));
     if (peerIndex == 0) {
@@ -138,7 +136,7 @@ final class LogRepair {
   }
 
   private void fetchEntries(int nodeId) {
-    retryNanos = host.getNowNanos() + RETRY_DELAY_NANOS;
+    retryNanos = host.getNowNanos() + host.getTiming().getFetchTimeoutNanos();
     int groupId = replica.getGroupId();
     host.sendToNode(
         nodeId,

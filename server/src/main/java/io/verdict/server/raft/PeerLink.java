@@ -1,7 +1,6 @@
 package io.verdict.server.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
@@ -13,9 +12,6 @@ import java.util.Set;
 /** The liveness and flow control of one connection, shared by all groups that replicate over it. */
 final class PeerLink {
   private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(190);
-
-  /** After this silence, a new connection recovers sooner than TCP's retransmission backoff. */
-  private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final Connection connection;
   private final RaftHost host;
@@ -122,11 +118,11 @@ final class PeerLink {
       lastResponseNanos = nowNanos;
     }
     long silenceNanos = nowNanos - lastResponseNanos;
-    alive = silenceNanos < host.getConfig().contactTimeoutNanos();
+    alive = silenceNanos < host.getTiming().getContactTimeoutNanos();
     if (!isHealthy()) {
       healthySinceNanos = nowNanos;
     }
-    if (silenceNanos >= CLOSE_TIMEOUT_NANOS) {
+    if (silenceNanos >= host.getTiming().getReconnectTimeoutNanos()) {
       connection.close();
     } else if (nowNanos >= nextHeartbeatNanos && !host.getPeerMonitor().isProbing(connection)) {
       nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;

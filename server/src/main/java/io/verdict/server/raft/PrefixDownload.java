@@ -1,7 +1,6 @@
 package io.verdict.server.raft;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.RaftMessage;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * this log's base. Either way no retained record is given up.
  */
 final class PrefixDownload {
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final byte[] NO_CURSOR = {};
 
   private final RaftHost host;
@@ -70,7 +68,7 @@ final class PrefixDownload {
   }
 
   private void sendRequest(RaftMessage request) {
-    deadlineNanos = host.getNowNanos() + TIMEOUT_NANOS;
+    deadlineNanos = host.getNowNanos() + 2 * host.getTiming().getFetchTimeoutNanos();
     host.sendToNode(sourceId, replica.getGroupId(), request);
   }
 

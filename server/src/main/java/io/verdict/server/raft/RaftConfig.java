@@ -1,13 +1,10 @@
 package io.verdict.server.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Timeouts and limits of replication. Timeouts are measured in time that excludes own pauses.
+ * Limits of replication.
  *
- * @param contactTimeoutNanos how long a follower may be silent and still count towards a quorum
- * @param stallTimeoutNanos how long a leader's disk, or its commit index, may make no progress
  * @param rebalanceDelayNanos how long a node must be healthy before leadership returns to it
  * @param maxMessageBytes the size of a batch of entries or a snapshot chunk; one entry may exceed
  *     it
@@ -18,8 +15,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param catchUpBytesPerSecond the rate at which one event loop reads its disk for other replicas
  */
 public record RaftConfig(
-    long contactTimeoutNanos,
-    long stallTimeoutNanos,
     long rebalanceDelayNanos,
     int maxMessageBytes,
     int maxFollowerInFlightBytes,
@@ -27,13 +22,5 @@ public record RaftConfig(
     int maxUncommittedBytes,
     long catchUpBytesPerSecond) {
   public static final RaftConfig DEFAULT =
-      new RaftConfig(
-          MILLISECONDS.toNanos(1500),
-          SECONDS.toNanos(3),
-          SECONDS.toNanos(30),
-          1 << 20,
-          8 << 20,
-          16 << 20,
-          64 << 20,
-          64 << 20);
+      new RaftConfig(SECONDS.toNanos(30), 1 << 20, 8 << 20, 16 << 20, 64 << 20, 64 << 20);
 }

@@ -275,7 +275,7 @@ public final class RaftHost implements ReplicaHost {
       }
     } else if (message instanceof Heartbeat heartbeat) {
       witness.recordPosition(connection, heartbeat.walPosition());
-      boolean stalled = store.getStallNanos() >= config.stallTimeoutNanos() / 2;
+      boolean stalled = store.getStallNanos() >= timing.getStallTimeoutNanos() / 2;
       connection.send(
           new HeartbeatResponse(store.getSyncedWalPosition(), stalled, store.isDiskFull()));
     } else if (message instanceof HeartbeatResponse response) {
@@ -312,7 +312,7 @@ public final class RaftHost implements ReplicaHost {
 
   private void poll() {
     long nowNanos = getNowNanos();
-    diskStalled = store.getStallNanos() >= config.stallTimeoutNanos();
+    diskStalled = store.getStallNanos() >= timing.getStallTimeoutNanos();
     links.values().removeIf(PeerLink::isUnused);
     for (PeerLink link : List.copyOf(links.values())) {
       link.poll(nowNanos);

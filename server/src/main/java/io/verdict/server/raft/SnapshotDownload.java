@@ -1,8 +1,6 @@
 package io.verdict.server.raft;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
@@ -17,8 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
-  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final byte[] START_CURSOR = {};
 
   private final RaftHost host;
@@ -47,7 +43,8 @@ final class SnapshotDownload {
   }
 
   boolean isStalled() {
-    return !writing && host.getNowNanos() - progressNanos >= STALL_TIMEOUT_NANOS;
+    return !writing
+        && host.getNowNanos() - progressNanos >= host.getTiming().getDownloadStallNanos();
   }
 
   void cancel() {
@@ -66,7 +63,7 @@ final class SnapshotDownload {
     LogStore store = host.getStore();
     boolean lacksSpace = store.isDiskFull() && replica.getGroupId() != GroupIds.METADATA;
     if (!writing && nowNanos >= retryNanos && !store.isBacklogged() && !lacksSpace) {
-      retryNanos = nowNanos + RETRY_DELAY_NANOS;
+      retryNanos = nowNanos + host.getTiming().getFetchTimeoutNanos();
       int groupId = replica.getGroupId();
       host.sendToNode(
           sourceId,

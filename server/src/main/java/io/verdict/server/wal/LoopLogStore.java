@@ -111,7 +111,7 @@ final class LoopLogStore implements LogStore {
   @Override
   public long getStallNanos() {
     PendingSync oldest = pendingSyncs.peek();
-    return oldest == null ? 0 : loop.getMonotonicNanos() - oldest.startNanos();
+    return oldest == null ? 0 : loop.getActiveNanos() - oldest.startNanos();
   }
 
   @Override
@@ -172,7 +172,7 @@ final class LoopLogStore implements LogStore {
   private void endIteration() {
     syncRequested = false;
     long endPosition = walWriter.queueBatch(batch, batchBytes, walListener);
-    pendingSyncs.add(new PendingSync(nextSyncNumber++, endPosition, loop.getMonotonicNanos()));
+    pendingSyncs.add(new PendingSync(nextSyncNumber++, endPosition, loop.getActiveNanos()));
     batch = new ArrayList<>(batch.size());
     batchBytes = 0;
     if (capture != null) {

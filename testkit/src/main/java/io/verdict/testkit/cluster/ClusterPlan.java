@@ -75,10 +75,8 @@ record ClusterPlan(
   }
 
   private static RaftConfig drawRaftConfig(RunContext context) {
-    RaftConfig defaults = RaftConfig.DEFAULT;
+    
     return new RaftConfig(
-        defaults.contactTimeoutNanos(),
-        defaults.stallTimeoutNanos(),
         context.drawDuration(3_000, 30_000).toNanos(),
         context.drawElement(List.of(1, 4, 1024)) * KIB,
         context.drawElement(List.of(8, 8192)) * KIB,

@@ -21,15 +21,7 @@ final class RaftTestCluster {
 
   /** The default timeouts, with limits so small that a few entries reach them. */
   static final RaftConfig SMALL_LIMITS =
-      new RaftConfig(
-          RaftConfig.DEFAULT.contactTimeoutNanos(),
-          RaftConfig.DEFAULT.stallTimeoutNanos(),
-          RaftConfig.DEFAULT.rebalanceDelayNanos(),
-          400,
-          1200,
-          2400,
-          8000,
-          200_000);
+      new RaftConfig(RaftConfig.DEFAULT.rebalanceDelayNanos(), 400, 1200, 2400, 8000, 200_000);
 
   final Simulator simulator;
   final RaftConfig config;
