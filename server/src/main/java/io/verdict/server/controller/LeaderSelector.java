@@ -30,7 +30,11 @@ final class LeaderSelector {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSelector.class);
 
   private static final long MAX_QUORUM_BACKOFF_NANOS = SECONDS.toNanos(8);
-  private static final int FIRST_RETURN_COUNT = 4;
+  private static final int RETURN_GROWTH_FACTOR = 3;
+
+  /** One batch moves at most this fraction of the partitions, so it delays few checkouts. */
+  private static final int RETURN_SHARE_DIVISOR = 10;
+
   private static final int MAX_PLANNED_MOVES_PER_BROKER = 32;
 
   /**
@@ -62,6 +66,7 @@ final class LeaderSelector {
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
   private long nextReturnNanos;
   private boolean isReturnDue;
+  private int remainingReturnCount;
 
   LeaderSelector(
       Clock clock,
@@ -82,6 +87,9 @@ final class LeaderSelector {
   List<Change> selectLeaders(boolean balance) {
     leaderCounts.clear();
     plannedMoveCounts.clear();
+    remainingReturnCount =
+        Math.max(
+            MAX_PLANNED_MOVES_PER_BROKER, metadata.getPartitions().size() / RETURN_SHARE_DIVISOR);
     isReturnDue = clock.getActiveNanos() >= nextReturnNanos && !liveness.isAnyBrokerLate();
     metadata
         .getPartitions()
@@ -93,6 +101,7 @@ final class LeaderSelector {
       if (appointment != null) {
         if (appointment.reason == Reason.PREFERRED_LEADER) {
           nextReturnNanos = clock.getActiveNanos() + RETURN_INTERVAL_NANOS;
+          remainingReturnCount--;
         }
         NodeIdentity leader = appointment.broker.identity;
         changes.setLeader(
@@ -210,10 +219,12 @@ final class LeaderSelector {
     return null;
   }
 
-  /** The batches grow, so that a restarted broker compiles its code under a small load. */
+  /** The batches grow, so that few requests wait while a restarted broker links its code. */
   private int getReturnLimit(int nodeId) {
     int previousCount = leaderCounts.get(nodeId) - plannedMoveCounts.get(nodeId);
-    return Math.min(MAX_PLANNED_MOVES_PER_BROKER, Math.max(FIRST_RETURN_COUNT, 2 * previousCount));
+    return remainingReturnCount == 0
+        ? 0
+        : Math.min(MAX_PLANNED_MOVES_PER_BROKER, Math.max(1, RETURN_GROWTH_FACTOR * previousCount));
   }
 
   /** A demoted leader may still serve, so a replica that is being rebuilt must not replace it. */

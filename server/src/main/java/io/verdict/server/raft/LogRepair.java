@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.RaftMessage.FetchEntries;

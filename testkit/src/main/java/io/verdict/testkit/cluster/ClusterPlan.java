@@ -75,7 +75,7 @@ record ClusterPlan(
   }
 
   private static RaftConfig drawRaftConfig(RunContext context) {
-    
+
     return new RaftConfig(
         context.drawDuration(3_000, 30_000).toNanos(),
         context.drawElement(List.of(1, 4, 1024)) * KIB,

@@ -97,8 +97,8 @@ class FailoverTest {
     cluster.simulator.runFor(ofSeconds(30));
     cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > 0);
 
-    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(4);
-    for (int expectedCount : new int[] {12, 36, 40}) {
+    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(1);
+    for (int expectedCount : new int[] {4, 16, 40}) {
       assertThat(cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) == expectedCount))
           .isBetween(ofSeconds(3), ofSeconds(5));
     }
