@@ -59,6 +59,23 @@ first run overloaded its four shared cores (p99 6.7 s), so the two are not compa
 remains the coordinator's largest cost. The next things to try are fewer worker wake-ups and one
 filter in memory in front of all generations.
 
+## Permanent keys
+
+With the earlier default of 24 h, a delivered order's key later resolved as `CLOSED`. Permanent keys need a layout in
+which lookups stay cheap, and from which a later retention can free a full disk. These options were compared by
+arithmetic, at 2 µs per table and lookup:
+
+| Tables | After a year at 40,000/s | Why not |
+|---|---|---|
+| One | 1 | Deleting needs a compaction, which needs space. |
+| One per day | 365 | 730 µs per commit. |
+| Doubling spans of time | 10 | After an idle year, a busy week is in one table, and none of it can be freed. |
+| **Doubling sizes** | 15 per shard | Chosen. The newest table has at most half of the keys. |
+
+The creation time is sent as an age. A replicated horizon date was the first plan: it has to be monotonic, so one leader
+whose clock is a year ahead would block every such commit for a year. The reported date is the caller's clock minus the
+stored age. Log time stops while a shard has no leader, so downtime moves that date later, which is the safe direction.
+
 ## A measurement that was wrong
 
 The first rebuild "finished" in 10 s with 15 MB. The preloaded keys were not in the log, and the log
