@@ -214,6 +214,11 @@ final class GatewayClient implements GatewayPool.Owner {
   }
 
   @Override
+  public long startSubscription(boolean hasOtherSource) {
+    return follower.startSubscription(hasOtherSource);
+  }
+
+  @Override
   public void onGatewayChange() {
     retries.resendRequests(request -> true, RetryScheduler.Cause.RESET);
     listener.onRouteChange();

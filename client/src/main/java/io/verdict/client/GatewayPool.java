@@ -50,6 +50,9 @@ final class GatewayPool {
 
     ClusterMetadata getMetadata();
 
+    /** As {@link io.verdict.protocol.cluster.MetadataFollower#startSubscription}. */
+    long startSubscription(boolean hasOtherSource);
+
     /** Receives a message of either gateway. */
     void receiveMessage(Message message, boolean isFromActiveGateway);
 
@@ -280,7 +283,7 @@ final class GatewayPool {
         failLink("the node runs an earlier release; upgrade all nodes before the producers");
       } else {
         nodeId = identity.nodeId();
-        opened.send(new AttachProducer(owner.getMetadata().getVersion()));
+        opened.send(new AttachProducer(owner.startSubscription(active != null)));
         opened.send(new ProbeGateway(loop.getMonotonicNanos()));
       }
     }

@@ -118,10 +118,7 @@ final class WriteSender {
 
   /** Fails the pending writes of a partition that was deleted or has lost its quorum. */
   void checkPartition(int groupId) {
-    boolean deleted = view.getMetadata().getPartition(groupId) == null;
-    if (deleted) {
-      nextSequenceByGroup.remove(groupId);
-    }
+    boolean deleted = view.getMetadata().isPartitionDeleted(groupId);
     Queue queue = queueByGroup.get(groupId);
     if (queue != null && (deleted || !view.hasQuorum(groupId))) {
       for (Write write : List.copyOf(queue.writes)) {

@@ -150,6 +150,12 @@ final class ScriptedCluster implements ConnectionHandler {
     metadata.add(new MetadataDelta.RemoveTopic(new UUID(0, name.hashCode())));
   }
 
+  /** Returns to the metadata before the latest topic, as a restore from a backup does. */
+  void forgetLatestTopic() {
+    while (!(metadata.remove(metadata.size() - 1) instanceof MetadataDelta.SetTopic)) {}
+    nextGroupId -= PARTITION_COUNT;
+  }
+
   void deliverHeldRequests() {
     holdFilter = message -> false;
     heldRequests.forEach(Runnable::run);

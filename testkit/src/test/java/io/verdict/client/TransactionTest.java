@@ -333,6 +333,25 @@ class TransactionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void followsOlderMetadataAfterARestore() {
+    VerdictAdmin admin = openAdmin();
+    cluster.createTopic("lost");
+    runForMillis(500);
+
+    cluster.forgetLatestTopic();
+    cluster.createTopic("audit");
+    simulator.getNetwork().resetConnections("client");
+    runForMillis(500);
+
+    assertThat(
+            awaitResult(
+                producer.commitRecordsAsync(
+                    "key", List.of(new ProducerRecord<>("audit", "entry")))))
+        .isInstanceOf(Committed.class);
+    assertThat(awaitResult(admin.describeTopicAsync("audit")).partitions()).isNotEmpty();
+  }
+
+  @Test
   void survivesCallbacksThatThrowAndCancelledFutures() {
     producer
         .commitTransactionAsync(beginWithValue(producer, "a"))

@@ -221,6 +221,15 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     adminRequests.close();
   }
 
+  /** As {@link MetadataFollower#startSubscription}. A node's process outlives no restore. */
+  long startSubscription(boolean hasOtherSource) {
+    boolean isContinuous = hasOtherSource || role == Role.NODE;
+    if (!isContinuous) {
+      Arrays.stream(electedLeaders).forEach(leader -> leader.term = -1);
+    }
+    return follower.startSubscription(isContinuous);
+  }
+
   private void runPeriodicChecks() {
     long nowNanos = loop.getActiveNanos();
     ClientTiming timing = new ClientTiming(getTiming());

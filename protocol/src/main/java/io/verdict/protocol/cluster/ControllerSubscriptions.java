@@ -36,10 +36,10 @@ final class ControllerSubscriptions {
   }
 
   private final EventLoop loop;
-  private final ClusterView cluster;
+  private final ClusterClient cluster;
   private final List<Subscription> subscriptions = new ArrayList<>();
 
-  ControllerSubscriptions(EventLoop loop, ClusterView cluster) {
+  ControllerSubscriptions(EventLoop loop, ClusterClient cluster) {
     this.loop = loop;
     this.cluster = cluster;
   }
@@ -55,8 +55,10 @@ final class ControllerSubscriptions {
       if (subscription.connection == null) {
         Connection connection = cluster.getConnection(subscription.nodeId, GroupIds.METADATA);
         if (connection != null && connection.isOpen()) {
+          boolean hasOtherSource =
+              subscriptions.stream().anyMatch(other -> other.connection != null);
           subscription.connection = connection;
-          connection.send(new Subscribe(true, cluster.getMetadata().getVersion()));
+          connection.send(new Subscribe(true, cluster.startSubscription(hasOtherSource)));
         }
       }
     }

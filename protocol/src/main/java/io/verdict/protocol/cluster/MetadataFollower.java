@@ -17,14 +17,28 @@ public final class MetadataFollower {
   /** Saves every write the cache misses of looking up its partition's replicas. */
   private boolean areAllBrokersAlive;
 
+  private boolean acceptsOlderSnapshot;
+
   public MetadataImage getImage() {
     return image;
+  }
+
+  /**
+   * Returns the version after which a new source must send the metadata. While a client had no
+   * source, the cluster may have been restored from a backup, so the next snapshot replaces the
+   * image whatever its version.
+   */
+  public long startSubscription(boolean hasOtherSource) {
+    acceptsOlderSnapshot |= !hasOtherSource;
+    return acceptsOlderSnapshot ? 0 : image.getVersion();
   }
 
   /** Returns null if the image already has the version of {@code message}. */
   public @Nullable Change applyUpdate(MetadataUpdate message) {
     boolean isSnapshot = message.baseVersion() == 0;
-    if (message.version() <= image.getVersion()
+    if (isSnapshot && acceptsOlderSnapshot) {
+      acceptsOlderSnapshot = false;
+    } else if (message.version() <= image.getVersion()
         || (!isSnapshot && message.baseVersion() != image.getVersion())) {
       return null;
     }

@@ -1,6 +1,5 @@
 package io.verdict.protocol.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.verdict.protocol.ErrorCode;
@@ -23,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Requests to the metadata leader, each resent until it is answered or its deadline passes. */
 final class PendingAdminRequests implements ClusterView.Listener {
   private static final int MAX_PENDING_COUNT = 1_000;
-  private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final EventLoop loop;
   private final ClusterClient cluster;
   private final Map<UUID, Request> requests = new LinkedHashMap<>();
+  private final RetryScheduler retries;
   private final long sessionId;
   private long nextSequence;
   private boolean closed;
@@ -35,6 +34,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
   PendingAdminRequests(EventLoop loop, ClusterClient cluster) {
     this.loop = loop;
     this.cluster = cluster;
+    retries = RetryScheduler.followCluster(loop, cluster, RetryScheduler.Backoff.DEFAULT);
     sessionId = loop.getRandom().nextLong();
   }
 
@@ -54,7 +54,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
               request.failRequest(
                   ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " admin requests are pending"));
     } else {
-      request.sendRequest();
+      retries.startRequest(request);
     }
   }
 
@@ -64,7 +64,10 @@ final class PendingAdminRequests implements ClusterView.Listener {
       return;
     }
     switch (response.error()) {
-      case NOT_LEADER, NO_QUORUM, OVERLOADED -> request.lastRefusal = response.detail();
+      case NOT_LEADER, NO_QUORUM, OVERLOADED -> {
+        request.lastRefusal = response.detail();
+        retries.resendAfterBackoff(request);
+      }
       case CONFLICT -> request.handleConflict(response);
       default -> request.handleResult(response);
     }
@@ -82,16 +85,9 @@ final class PendingAdminRequests implements ClusterView.Listener {
   }
 
   @Override
-  public void onRouteChange(int groupId) {
-    if (groupId == GroupIds.METADATA) {
-      requests.values().forEach(Request::sendRequest);
-    }
-  }
-
-  @Override
   public void onConnectionOpen(int nodeId) {
     if (nodeId == cluster.getLeaderId(GroupIds.METADATA)) {
-      onRouteChange(GroupIds.METADATA);
+      retries.onRouteChange(GroupIds.METADATA);
     }
   }
 
@@ -100,7 +96,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
     List.copyOf(requests.values()).forEach(Request::completeIfVisible);
   }
 
-  private final class Request {
+  private final class Request extends RetryScheduler.Request {
     final UUID requestId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
     final long startNanos = loop.getMonotonicNanos();
     final AdminOperation operation;
@@ -109,7 +105,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
     final Consumer<AdminResponse> callback;
     final boolean isDelegated;
     RequestOrder order;
-    long lastSendNanos;
+
     @Nullable String lastRefusal;
     @Nullable AdminResponse response;
 
@@ -130,19 +126,25 @@ final class PendingAdminRequests implements ClusterView.Listener {
               : new RequestOrder(cluster.getMetadata().getVersion(), sessionId, nextSequence++);
     }
 
-    void sendRequest() {
-      lastSendNanos = loop.getMonotonicNanos();
-      long remainingMillis = NANOSECONDS.toMillis(timeoutNanos - (lastSendNanos - startNanos));
+    @Override
+    public int getGroupId() {
+      return GroupIds.METADATA;
+    }
+
+    @Override
+    protected boolean sendRequest(RetryScheduler.Cause cause) {
+      long remainingMillis =
+          NANOSECONDS.toMillis(timeoutNanos - (loop.getMonotonicNanos() - startNanos));
       Connection leader =
           cluster.getConnection(cluster.getLeaderId(GroupIds.METADATA), GroupIds.METADATA);
-      if (response == null && remainingMillis > 0 && leader != null && leader.isOpen()) {
-        int timeoutMillis = (int) Math.min(remainingMillis, Integer.MAX_VALUE);
-        AdminRequest request = new AdminRequest(requestId, operation, validateOnly, timeoutMillis);
-        leader.send(
-            leader.supportsVersion(Versions.V2)
-                ? new OrderedAdminRequest(request, order)
-                : request);
+      if (remainingMillis <= 0 || leader == null || !leader.isOpen()) {
+        return false;
       }
+      int timeoutMillis = (int) Math.min(remainingMillis, Integer.MAX_VALUE);
+      AdminRequest request = new AdminRequest(requestId, operation, validateOnly, timeoutMillis);
+      leader.send(
+          leader.supportsVersion(Versions.V2) ? new OrderedAdminRequest(request, order) : request);
+      return true;
     }
 
     /** A caller that still waits is concurrent with the conflicting change, and may follow it. */
@@ -151,12 +153,13 @@ final class PendingAdminRequests implements ClusterView.Listener {
         handleResult(conflict);
       } else if (conflict.metadataVersion() > order.baseVersion()) {
         order = order.withBaseVersion(conflict.metadataVersion());
-        sendRequest();
+        retries.resendRequests(this::equals, RetryScheduler.Cause.START);
       }
     }
 
     void handleResult(AdminResponse result) {
       response = result;
+      retries.removeRequest(this);
       completeIfVisible();
     }
 
@@ -170,8 +173,6 @@ final class PendingAdminRequests implements ClusterView.Listener {
                 .formatted(
                     NANOSECONDS.toMillis(timeoutNanos),
                     cause == null ? "" : "; last error: " + cause));
-      } else if (nowNanos - lastSendNanos >= RESEND_INTERVAL_NANOS) {
-        sendRequest();
       }
     }
 
@@ -192,6 +193,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
 
     private void completeRequest(AdminResponse result) {
       if (requests.remove(requestId) != null) {
+        retries.removeRequest(this);
         callback.accept(result);
       }
     }

@@ -126,8 +126,8 @@ public sealed interface ControllerMessage extends Message {
   record BrokerReachability(int brokerCount) implements ControllerMessage, NodeOnly {}
 
   /**
-   * Asks a controller for a {@link PollResponse} and an {@link Announcement}, and ends the periodic
-   * announcements on this connection.
+   * Asks a controller for a {@link PollResponse} and an {@link Announcement}, and ends a client's
+   * periodic announcements on this connection.
    *
    * @param requestNanos the sender's monotonic time
    */

@@ -313,7 +313,7 @@ public sealed interface CoordinatorMessage extends Message {
   record TransactionOwner(long requestId, ErrorCode error, String principal)
       implements CoordinatorMessage {}
 
-  /** A busy shard asks a producer to send its next commits as {@link RelayCommit}. */
+  /** Sent only by wire version 1: asks a producer to send its commits as {@link RelayCommit}. */
   @Tag(29)
   record RelayAdvice(int shard, int durationMillis) implements CoordinatorMessage {}
 

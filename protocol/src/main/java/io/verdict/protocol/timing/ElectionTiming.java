@@ -68,9 +68,4 @@ public record ElectionTiming(Timing timing) {
   public long getMemoryNanos() {
     return 20 * timing.getDurableResponseNanos();
   }
-
-  /** Returns how long a shard waits for another shard to commit its epoch changes. */
-  public long getPropagationResendNanos() {
-    return timing.getDurableResponseNanos();
-  }
 }

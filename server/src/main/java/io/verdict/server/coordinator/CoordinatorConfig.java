@@ -15,8 +15,6 @@ import java.util.concurrent.TimeUnit;
  * @param maxOpenProducers the open producer epochs of the whole cluster
  * @param maxPendingRequests the bound of each request queue of a leader
  * @param logRetentionBytes the applied entries kept for lagging replicas and for inspection
- * @param relayCommitRate the node's commits per second from which producers commit through brokers;
- *     0 means always
  */
 public record CoordinatorConfig(
     Duration keyRetention,
@@ -24,19 +22,12 @@ public record CoordinatorConfig(
     Duration producerIdleTimeout,
     int maxOpenProducers,
     int maxPendingRequests,
-    long logRetentionBytes,
-    int relayCommitRate) {
+    long logRetentionBytes) {
   public static final Duration PERMANENT = Duration.ofMillis(Long.MAX_VALUE);
 
   public static final CoordinatorConfig DEFAULT =
       new CoordinatorConfig(
-          PERMANENT,
-          Duration.ofHours(6),
-          Duration.ofHours(1),
-          100_000,
-          200_000,
-          256L << 20,
-          20_000);
+          PERMANENT, Duration.ofHours(6), Duration.ofHours(1), 100_000, 200_000, 256L << 20);
 
   /** Keys are stored 2% longer, in case a leader's monotonic clock runs fast. */
   private static final int DRIFT_MARGIN_DIVISOR = 50;

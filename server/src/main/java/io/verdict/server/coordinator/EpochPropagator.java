@@ -2,13 +2,14 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
-import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.timing.ElectionTiming;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Shards;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -24,12 +25,14 @@ final class EpochPropagator {
   private final ShardState state;
   private final EpochOutbox outbox;
   private final LeaderLog log;
-  private final ClusterView cluster;
-  private final Clock clock;
+  private final RetryScheduler retries;
+
+  /** By shard, at most one message. */
+  private final RequestTable<Integer, Integer> requests;
 
   // Indexed by shard.
   private final long[] acknowledgedNumbers;
-  private final long[] resendDeadlinesNanos;
+
   private final long[] logTimesMillis;
   private final long[] appendedImportNumbers;
 
@@ -38,18 +41,26 @@ final class EpochPropagator {
 
   private record WaitingTask(long changeNumber, Runnable task) {}
 
-  EpochPropagator(ShardState state, LeaderLog log, ClusterView cluster, Clock clock) {
+  EpochPropagator(ShardState state, LeaderLog log, ClusterView cluster, EventLoop loop) {
     this.state = state;
     this.outbox = state.getOutbox();
     this.log = log;
-    this.cluster = cluster;
-    this.clock = clock;
+    retries = new RetryScheduler(loop, cluster::getTiming, RetryScheduler.Backoff.DEFAULT);
+    requests =
+        new RequestTable<>(
+            retries,
+            (request, cause) -> {
+              if (!log.isActive()) {
+                retries.clearRequests();
+              }
+              return log.isActive() && cluster.sendToLeader(request.getGroupId(), request.message);
+            });
     int shardCount = state.getShardCount();
     appendedPropagatedNumber = outbox.getPropagatedNumber();
     acknowledgedNumbers = new long[shardCount];
     Arrays.fill(acknowledgedNumbers, appendedPropagatedNumber);
     acknowledgedNumbers[state.getShard()] = Long.MAX_VALUE;
-    resendDeadlinesNanos = new long[shardCount];
+
     logTimesMillis = new long[shardCount];
     appendedImportNumbers = new long[shardCount];
     Arrays.setAll(appendedImportNumbers, state::getImportedNumber);
@@ -69,19 +80,19 @@ final class EpochPropagator {
     if (outbox.getChangeCount() == 0) {
       return;
     }
-    long nowNanos = clock.getMonotonicNanos();
+
     long propagatedNumber = outbox.getLastNumber();
     for (int shard = 0; shard < acknowledgedNumbers.length; shard++) {
       long acknowledgedNumber = acknowledgedNumbers[shard];
       propagatedNumber = Math.min(propagatedNumber, acknowledgedNumber);
-      if (acknowledgedNumber < outbox.getLastNumber() && nowNanos >= resendDeadlinesNanos[shard]) {
-        resendDeadlinesNanos[shard] =
-            nowNanos + new ElectionTiming(cluster.getTiming()).getPropagationResendNanos();
+      if (acknowledgedNumber < outbox.getLastNumber() && requests.getRequest(shard) == null) {
         List<EpochChange> changes =
             outbox.getChangesAfter(acknowledgedNumber, MAX_CHANGES_PER_MESSAGE);
-        cluster.sendToLeader(
+        requests.addRequest(
+            shard,
             GroupIds.getShardGroupId(shard),
-            new PropagateEpochs(shard, state.getShard(), acknowledgedNumber + 1, changes));
+            new PropagateEpochs(shard, state.getShard(), acknowledgedNumber + 1, changes),
+            shard);
       }
     }
     if (propagatedNumber > appendedPropagatedNumber) {
@@ -93,8 +104,7 @@ final class EpochPropagator {
   }
 
   void onRouteChange(int shard) {
-    resendDeadlinesNanos[shard] = 0;
-    advancePropagation();
+    retries.onRouteChange(GroupIds.getShardGroupId(shard));
   }
 
   void handleAcknowledgement(EpochsPropagated message) {
@@ -102,7 +112,8 @@ final class EpochPropagator {
     logTimesMillis[shard] = Math.max(logTimesMillis[shard], message.logTimeMillis());
     if (message.lastNumber() > acknowledgedNumbers[shard]) {
       acknowledgedNumbers[shard] = message.lastNumber();
-      onRouteChange(shard);
+      requests.completeRequest(shard, ErrorCode.NONE);
+      advancePropagation();
     }
   }
 

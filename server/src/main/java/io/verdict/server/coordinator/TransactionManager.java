@@ -43,7 +43,7 @@ final class TransactionManager {
   private final KeyManager keys;
   private final BrokerLinks brokers;
   private final CommitQueue commitQueue;
-  private final RelayAdvisor relayAdvisor;
+
   private final Authorizer authorizer;
   private final Clock clock;
   private final ClusterMetadata metadata;
@@ -110,7 +110,7 @@ final class TransactionManager {
             log,
             config.maxPendingRequests(),
             request -> handleRequest(request, false));
-    this.relayAdvisor = new RelayAdvisor(context, state.getShard(), config);
+
     this.authorizer = context.authorizer();
     this.clock = context.loop();
     this.metadata = context.cluster().getMetadata();
@@ -119,9 +119,7 @@ final class TransactionManager {
   }
 
   void handleRequest(TransactionRequest request) {
-    if (request.commit()) {
-      relayAdvisor.onCommitRequest(request.id().producerId(), request.requester().connection());
-    }
+
     handleRequest(request, false);
   }
 
@@ -206,7 +204,7 @@ final class TransactionManager {
 
   /** Aborts the transactions whose commit has waited too long for an inquiry. */
   void onTick() {
-    relayAdvisor.onTick();
+
     tickCount++;
     while (!deferredCommits.isEmpty()) {
       DeferredCommit oldest = deferredCommits.values().iterator().next();

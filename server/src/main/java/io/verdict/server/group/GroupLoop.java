@@ -75,6 +75,15 @@ final class GroupLoop {
           .addListener(
               new ClusterView.Listener() {
                 @Override
+                public void onRouteChange(int groupId) {
+                  if (!GroupIds.isPartition(groupId)) {
+                    listCoordinators()
+                        .forEach(
+                            coordinator -> coordinator.getTransactions().onRouteChange(groupId));
+                  }
+                }
+
+                @Override
                 public void onMetadataChange(int[] changedGroupIds) {
                   if (changedGroupIds.length > 0) {
                     listCoordinators().forEach(coordinator -> coordinator.refreshTopics());

@@ -1,6 +1,8 @@
 package io.verdict.server.group;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
@@ -11,13 +13,11 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,14 +37,14 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
  * </ul>
  */
 final class PendingTransactions {
-  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final int MAX_SEND_COUNT = 12;
+
   private static final int MAX_WAITER_COUNT = 10_000;
 
   private final LoopContext context;
   private final WriteHandler writeHandler;
   private final Map<TransactionId, PendingTransaction> transactions = new HashMap<>();
-  private final Map<TransactionId, Verification> verifications = new LinkedHashMap<>();
+  private final RetryScheduler retries;
+  private final RequestTable<TransactionId, Verification> verifications;
   private long nextAlias;
   private int waiterCount;
   private boolean isClosed;
@@ -68,11 +68,17 @@ final class PendingTransactions {
     }
   }
 
-  private record Verification(long requestId, List<Consumer<Errors>> waiters) {}
+  private record Verification(
+      VerifyTransaction request, long deadlineNanos, List<Consumer<Errors>> waiters) {}
 
   PendingTransactions(LoopContext context, WriteHandler writeHandler) {
     this.context = context;
     this.writeHandler = writeHandler;
+    retries =
+        new RetryScheduler(
+            context.loop(), context.cluster()::getTiming, RetryScheduler.Backoff.DEFAULT);
+    verifications =
+        new RequestTable<>(retries, (request, cause) -> sendVerification(request.state));
   }
 
   /**
@@ -104,13 +110,20 @@ final class PendingTransactions {
   }
 
   void handleVerification(TransactionVerification response) {
-    Verification verification = verifications.get(response.transactionId());
+    RequestTable.Request<Verification> pending = verifications.getRequest(response.transactionId());
+    if (pending == null || pending.state.request().requestId() != response.requestId()) {
+      return;
+    }
     Errors error = convertError(response.error());
-    if (verification != null
-        && verification.requestId() == response.requestId()
-        && error != Errors.COORDINATOR_NOT_AVAILABLE) {
+    if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+      retries.resendAfterBackoff(pending);
+    } else {
       finishVerification(response.transactionId(), error);
     }
+  }
+
+  void onRouteChange(int groupId) {
+    retries.onRouteChange(groupId);
   }
 
   /**
@@ -173,39 +186,45 @@ final class PendingTransactions {
 
   void close() {
     isClosed = true;
-    List.copyOf(verifications.keySet())
-        .forEach(id -> finishVerification(id, Errors.NOT_COORDINATOR));
+    List.copyOf(verifications.getRequests())
+        .forEach(
+            pending ->
+                finishVerification(
+                    pending.state.request().transactionId(), Errors.NOT_COORDINATOR));
   }
 
   private void awaitVerification(TransactionId id, Consumer<Errors> waiter) {
-    Verification verification =
-        verifications.computeIfAbsent(
-            id,
-            unused -> new Verification(context.loop().getRandom().nextLong(), new ArrayList<>()));
-    verification.waiters().add(waiter);
-    if (verification.waiters().size() == 1) {
-      sendVerification(id, verification.requestId(), 0);
-    }
-  }
-
-  private void sendVerification(TransactionId id, long requestId, int sendCount) {
-    Verification verification = verifications.get(id);
-    if (verification == null || verification.requestId() != requestId) {
+    RequestTable.Request<Verification> pending = verifications.getRequest(id);
+    if (pending != null) {
+      pending.state.waiters().add(waiter);
       return;
     }
+    var request = new VerifyTransaction(context.loop().getRandom().nextLong(), id);
+    long deadlineNanos =
+        context.loop().getMonotonicNanos() + context.cluster().getTiming().getQuorumEvidenceNanos();
+    verifications.addRequest(
+        id,
+        GroupIds.getShardGroupId(id.shard()),
+        request,
+        new Verification(request, deadlineNanos, new ArrayList<>(List.of(waiter))));
+  }
+
+  private boolean sendVerification(Verification verification) {
+    TransactionId id = verification.request().transactionId();
     int shardGroupId = GroupIds.getShardGroupId(id.shard());
     if (!context.cluster().hasQuorum(shardGroupId)) {
       finishVerification(id, Errors.TRANSACTION_ABORTABLE);
-    } else if (sendCount == MAX_SEND_COUNT) {
+    } else if (context.loop().getMonotonicNanos() >= verification.deadlineNanos()) {
       finishVerification(id, Errors.COORDINATOR_NOT_AVAILABLE);
     } else {
-      context.cluster().sendToLeader(shardGroupId, new VerifyTransaction(requestId, id));
-      context.loop().schedule(RESEND_NANOS, () -> sendVerification(id, requestId, sendCount + 1));
+      return context.cluster().sendToLeader(shardGroupId, verification.request());
     }
+    return false;
   }
 
   private void finishVerification(TransactionId id, Errors error) {
-    Objects.requireNonNull(verifications.remove(id))
+    Objects.requireNonNull(verifications.removeRequest(id))
+        .state
         .waiters()
         .forEach(waiter -> waiter.accept(error));
   }

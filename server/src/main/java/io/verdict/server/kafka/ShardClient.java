@@ -2,6 +2,7 @@ package io.verdict.server.kafka;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
@@ -17,14 +18,12 @@ import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * callback gets null if no final answer arrives in time; the request may still take effect.
  */
 final class ShardClient {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_PENDING_REQUESTS = 50_000;
 
@@ -44,27 +42,13 @@ final class ShardClient {
   private final ClusterView cluster;
 
   /** Keyed by what a response has in common with its request. */
-  private final Map<Object, List<PendingRequest>> pendingRequests = new LinkedHashMap<>();
+  private final RequestTable<Object, ArrayDeque<Waiter>> requests;
 
   private int pendingCount;
 
   private record RequestKey(Class<?> responseType, long requestId) {}
 
-  private static final class PendingRequest {
-    final int groupId;
-    final Message message;
-    final long deadlineNanos;
-    final Consumer<@Nullable Message> callback;
-    long resendNanos;
-
-    PendingRequest(
-        int groupId, Message message, long deadlineNanos, Consumer<@Nullable Message> callback) {
-      this.groupId = groupId;
-      this.message = message;
-      this.deadlineNanos = deadlineNanos;
-      this.callback = callback;
-    }
-  }
+  private record Waiter(long deadlineNanos, Consumer<@Nullable Message> callback) {}
 
   ShardClient(LoopContext context) {
     this.loop = context.loop();
@@ -87,16 +71,8 @@ final class ShardClient {
                 new RequestKey(ProducerDescriptions.class, response.requestId()),
                 response.error(),
                 response));
-    cluster.addListener(
-        new ClusterView.Listener() {
-          @Override
-          public void onRouteChange(int groupId) {
-            if (!GroupIds.isPartition(groupId)) {
-              resendRequests(request -> request.groupId == groupId);
-            }
-          }
-        });
-    loop.scheduleRepeating(TICK_NANOS, this::runTimers);
+    requests = RequestTable.createForLeaders(loop, cluster);
+    loop.scheduleRepeating(cluster.getTiming().getRoundTripNanos(), this::expireWaiters);
   }
 
   int getShardCount() {
@@ -164,56 +140,31 @@ final class ShardClient {
       callback.accept(null);
       return;
     }
-    PendingRequest request =
-        new PendingRequest(
-            GroupIds.getShardGroupId(shard),
-            message,
-            loop.getMonotonicNanos() + TIMEOUT_NANOS,
-            callback);
-    pendingRequests.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(request);
+    RequestTable.Request<ArrayDeque<Waiter>> earlier = requests.getRequest(key);
+    ArrayDeque<Waiter> waiters = earlier == null ? new ArrayDeque<>(1) : earlier.state;
+    waiters.add(new Waiter(loop.getMonotonicNanos() + TIMEOUT_NANOS, callback));
     pendingCount++;
-    sendRequest(request);
-  }
-
-  private void sendRequest(PendingRequest request) {
-    request.resendNanos = loop.getMonotonicNanos() + RESEND_NANOS;
-    cluster.sendToLeader(request.groupId, request.message);
+    requests.addRequest(key, GroupIds.getShardGroupId(shard), message, waiters);
   }
 
   private void handleResponse(Object key, ErrorCode error, Message response) {
-    boolean isRetriable =
-        switch (error) {
-          case NOT_LEADER, NO_QUORUM, OVERLOADED, DISK_FULL, TIMED_OUT -> true;
-          default -> false;
-        };
-    List<PendingRequest> requests = isRetriable ? null : pendingRequests.remove(key);
-    if (requests != null) {
-      pendingCount -= requests.size();
-      requests.forEach(request -> request.callback.accept(response));
+    RequestTable.Request<ArrayDeque<Waiter>> request = requests.completeRequest(key, error);
+    if (request != null) {
+      pendingCount -= request.state.size();
+      request.state.forEach(waiter -> waiter.callback().accept(response));
     }
   }
 
-  private void resendRequests(Predicate<PendingRequest> condition) {
-    pendingRequests.values().stream()
-        .flatMap(List::stream)
-        .filter(condition)
-        .forEach(this::sendRequest);
-  }
-
-  private void runTimers() {
-    if (pendingRequests.isEmpty()) {
-      return;
-    }
+  private void expireWaiters() {
     long nowNanos = loop.getMonotonicNanos();
-    List<PendingRequest> expired = new ArrayList<>();
-    for (List<PendingRequest> requests : pendingRequests.values()) {
-      while (!requests.isEmpty() && requests.get(0).deadlineNanos <= nowNanos) {
-        expired.add(requests.remove(0));
+    List<Waiter> expired = new ArrayList<>(0);
+    for (RequestTable.Request<ArrayDeque<Waiter>> request : requests.getRequests()) {
+      while (!request.state.isEmpty() && request.state.getFirst().deadlineNanos() <= nowNanos) {
+        expired.add(request.state.removeFirst());
       }
     }
-    pendingRequests.values().removeIf(List::isEmpty);
+    requests.removeRequests(ArrayDeque::isEmpty);
     pendingCount -= expired.size();
-    resendRequests(request -> request.resendNanos <= nowNanos);
-    expired.forEach(request -> request.callback.accept(null));
+    expired.forEach(waiter -> waiter.callback().accept(null));
   }
 }

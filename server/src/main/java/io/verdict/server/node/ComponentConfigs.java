@@ -46,8 +46,7 @@ public record ComponentConfigs(
             coordinator.maxOpenProducers(),
             coordinator.maxPendingRequests(),
             settings.getLong(
-                Setting.STATE_LOG_RETENTION_BYTES, MIN_LOG_RETENTION_BYTES, Long.MAX_VALUE),
-            settings.getInteger(Setting.STATE_SHARD_RELAY_RATE, 0, Integer.MAX_VALUE)),
+                Setting.STATE_LOG_RETENTION_BYTES, MIN_LOG_RETENTION_BYTES, Long.MAX_VALUE)),
         DEFAULT.broker());
   }
 

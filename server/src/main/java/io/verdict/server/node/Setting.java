@@ -75,9 +75,7 @@ public enum Setting {
   STATE_LOG_RETENTION_BYTES(
       "268435456",
       "How much of each shard's log a controller keeps; a replica that is further behind copies the shard's store."),
-  STATE_SHARD_RELAY_RATE(
-      "20000",
-      "The commit requests per second, plus 4 per active producer, from which a controller has producers commit through brokers, if there are 4 or more brokers per controller. 0 means always."),
+  STATE_SHARD_RELAY_RATE("20000", "Has no effect, since producers always commit through brokers."),
   STATE_SHARD_COUNT("5", "The number of state-log shards. Read only when the cluster is founded.");
 
   private final @Nullable String defaultValue;

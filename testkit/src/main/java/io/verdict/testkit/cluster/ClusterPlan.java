@@ -104,8 +104,7 @@ record ClusterPlan(
             : defaults.producerIdleTimeout(),
         defaults.maxOpenProducers(),
         context.drawElement(List.of(128, defaults.maxPendingRequests())),
-        context.drawElement(List.of(1, 16, 1024)) * KIB,
-        context.drawElement(List.of(0, defaults.relayCommitRate())));
+        context.drawElement(List.of(1, 16, 1024)) * KIB);
   }
 
   private static BrokerConfig drawBrokerConfig(RunContext context) {

@@ -29,8 +29,7 @@ abstract class CoordinatorFixture {
   static final Duration RESOLVE_WINDOW = Duration.ofSeconds(20);
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(200);
   static final CoordinatorConfig CONFIG =
-      new CoordinatorConfig(
-          KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10, 16_000);
+      new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10);
   static final CoordinatorConfig PERMANENT_CONFIG =
       new CoordinatorConfig(
           CoordinatorConfig.DEFAULT.keyRetention(),
@@ -38,8 +37,7 @@ abstract class CoordinatorFixture {
           IDLE_TIMEOUT,
           1_000,
           200_000,
-          16 << 10,
-          16_000);
+          16 << 10);
   static final String TRANSACTIONAL_ID = "checkout-1";
   static final int HOME_SHARD = Shards.getHomeShard(TRANSACTIONAL_ID, SHARD_COUNT);
   static final int OTHER_SHARD = (HOME_SHARD + 1) % SHARD_COUNT;

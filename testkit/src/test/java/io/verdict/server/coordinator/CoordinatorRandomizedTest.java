@@ -42,13 +42,7 @@ class CoordinatorRandomizedTest {
   private static final int STEP_COUNT = 3_000;
   private static final CoordinatorConfig CONFIG =
       new CoordinatorConfig(
-          Duration.ofHours(1),
-          Duration.ofHours(1),
-          Duration.ofSeconds(8),
-          1_000,
-          10_000,
-          8 << 10,
-          16_000);
+          Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(8), 1_000, 10_000, 8 << 10);
 
   private final List<ClientHost> clients = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();

@@ -23,7 +23,7 @@ class LogIndexTest extends CoordinatorFixture {
     startCluster(
         StorageConfig.TINY,
         new CoordinatorConfig(
-            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 20 << 10, 16_000));
+            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 20 << 10));
     decideTransactions(3 * OutcomePage.SIZE + 5);
     assertRetainedIndexes();
 

@@ -125,8 +125,7 @@ final class MeasuredControllers implements AutoCloseable {
                 coordinator.producerIdleTimeout(),
                 coordinator.maxOpenProducers(),
                 coordinator.maxPendingRequests(),
-                1 << 20,
-                coordinator.relayCommitRate()),
+                1 << 20),
             defaults.broker());
     Node node =
         Node.startNode(

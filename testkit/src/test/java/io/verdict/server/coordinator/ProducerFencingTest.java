@@ -234,8 +234,7 @@ class ProducerFencingTest extends CoordinatorFixture {
   void producerLimitRefusesNewProducersButNotReplacements() {
     startCluster(
         StorageConfig.TINY,
-        new CoordinatorConfig(
-            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20, 16_000));
+        new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1, 100, 1 << 20));
     // The refusal is retriable until eviction has had time to find that the producer is in use.
     for (int second = 0; second < 21; second++) {
       exchangeMessages(

@@ -210,7 +210,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
   void overloadRefusesCommitsButNotResolutions() {
     startCluster(
         StorageConfig.TINY,
-        new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 10, 2, 1 << 20, 16_000));
+        new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 10, 2, 1 << 20));
 
     List<TransactionStatus> responses =
         exchangeMessages(

@@ -31,8 +31,7 @@ class KeyHorizonTest {
   void expireKey() {
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     CoordinatorConfig coordinator =
-        new CoordinatorConfig(
-            RETENTION, RETENTION, Duration.ofHours(1), 1_000, 1_000, 1 << 20, 16_000);
+        new CoordinatorConfig(RETENTION, RETENTION, Duration.ofHours(1), 1_000, 1_000, 1 << 20);
     scenario =
         new Scenario(
             new ClusterPlan(

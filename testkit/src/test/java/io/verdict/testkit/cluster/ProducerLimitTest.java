@@ -58,8 +58,7 @@ class ProducerLimitTest {
             coordinator.producerIdleTimeout(),
             MAX_OPEN_PRODUCERS,
             coordinator.maxPendingRequests(),
-            coordinator.logRetentionBytes(),
-            coordinator.relayCommitRate());
+            coordinator.logRetentionBytes());
     return new ClusterPlan(
         3,
         3,
