@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -96,7 +98,8 @@ class KafkaClientsIT {
       consumer.assign(List.of(partition));
       consumer.seek(partition, 1);
 
-      assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, 0L);
+      clients.waitForEndOffset(partition, 0);
+      assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, 2L);
       assertThat(consumer.poll(Duration.ofSeconds(1))).isEmpty();
       open.commitTransaction();
       assertThat(getValues(pollToOffsets(consumer, Map.of(partition, 2L))))
@@ -217,6 +220,47 @@ class KafkaClientsIT {
   }
 
   @Test
+  void reportsATimedOutTransactionToKafkaStreamsAsFencing() {
+    TopicPartition partition = clients.createTopic("streams", 1).get(0);
+    try (KafkaProducer<String, String> producer =
+        clients.openProducer(
+            Map.of(
+                "transactional.id",
+                "streams",
+                "transaction.timeout.ms",
+                1_000,
+                "client.id",
+                "application-StreamThread-1-producer"))) {
+      producer.initTransactions();
+      beginTransaction(producer, "streams", "expired");
+      clients.waitForEndOffset(partition, 1);
+
+      assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+    }
+  }
+
+  @Test
+  void refusesAnOversizedTransactionWithoutBatchSplitting() {
+    try (VerdictAdmin admin = cluster.openAdmin()) {
+      admin.performOperation(new AdminOperation.CreateTopic("oversized", 1, 1, Map.of()));
+    }
+    String value = "x".repeat(1_000_000);
+    try (KafkaProducer<String, String> producer = clients.openTransactionalProducer("oversized")) {
+      producer.beginTransaction();
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < 300; index++) {
+                  producer.send(new ProducerRecord<>("oversized", value)).get();
+                }
+              })
+          .hasCauseInstanceOf(PolicyViolationException.class);
+      producer.abortTransaction();
+      beginTransaction(producer, "oversized", "committed");
+      producer.commitTransaction();
+    }
+  }
+
+  @Test
   void fencesTheEarlierInstance() {
     TopicPartition partition = clients.createTopic("fenced", 1).get(0);
     try (KafkaProducer<String, String> earlier = clients.openTransactionalProducer("fenced")) {
@@ -251,6 +295,10 @@ class KafkaClientsIT {
       assertThatThrownBy(producer::commitTransaction)
           .isInstanceOf(TransactionAbortableException.class);
       producer.abortTransaction();
+    }
+    try (KafkaProducer<String, String> restarted = clients.openTransactionalProducer("latest")) {
+      beginTransaction(restarted, "latest", "restarted");
+      assertThat(cluster.runClientCommand(latest).output()).contains("OPEN", "sequence: 1");
     }
   }
 

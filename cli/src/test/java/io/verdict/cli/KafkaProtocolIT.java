@@ -288,6 +288,17 @@ class KafkaProtocolIT {
   }
 
   @Test
+  void listsOnlyItsOwnApiWhenItRefusesAnApiVersionsVersion() throws IOException {
+    ApiVersionsResponseData refusal =
+        client.exchangeRequest(new ApiVersionsRequestData(), 5, ApiVersionsResponseData.class);
+
+    assertThat(refusal.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(refusal.apiKeys())
+        .containsExactly(
+            new ApiVersion().setApiKey(ApiKeys.API_VERSIONS.id).setMaxVersion((short) 4));
+  }
+
+  @Test
   void namesTheDefectOfACorruptBatch() throws IOException {
     createTopic("corrupt", 1);
     MemoryRecords batch = createBatch();
@@ -487,6 +498,10 @@ class KafkaProtocolIT {
   private long initProducer(String transactionalId) throws IOException {
     InitProducerIdResponseData response =
         client.exchangeRequest(createInit(transactionalId), 5, InitProducerIdResponseData.class);
+    if (response.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code()) {
+      response =
+          client.exchangeRequest(createInit(transactionalId), 5, InitProducerIdResponseData.class);
+    }
     assertThat(response.errorCode()).isZero();
     return response.producerId();
   }

@@ -89,7 +89,8 @@ record StockClients(TestCluster cluster) {
   }
 
   void waitForEndOffset(TopicPartition partition, long offset) {
-    try (KafkaConsumer<String, String> consumer = openConsumer(Map.of())) {
+    try (KafkaConsumer<String, String> consumer =
+        openConsumer(Map.of("isolation.level", "read_committed"))) {
       await()
           .atMost(TIMEOUT)
           .pollInSameThread()

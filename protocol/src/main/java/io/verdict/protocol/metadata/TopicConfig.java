@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * A topic's settings, with Kafka's names and meanings.
@@ -22,9 +23,16 @@ public record TopicConfig(
   public static final long UNLIMITED = -1;
   public static final int MAX_MESSAGE_BYTES_LIMIT = 8 << 20;
 
+  public static final int DEFAULT_REPLICATION_FACTOR = 3;
+
+  private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
   private static final long WEEK_MILLIS = 7L * 24 * 3_600_000;
   public static final TopicConfig DEFAULT =
       new TopicConfig(WEEK_MILLIS, UNLIMITED, 128 << 20, WEEK_MILLIS, 1_048_588);
+
+  public static boolean isValidTopicName(String name) {
+    return TOPIC_NAME.matcher(name).matches();
+  }
 
   /**
    * Parses settings that override the defaults.
@@ -86,12 +94,16 @@ public record TopicConfig(
     return values;
   }
 
+  public static boolean isSupportedKey(String key) {
+    return DEFAULT.toMap().containsKey(normalizeText(key));
+  }
+
   private static String normalizeText(String text) {
     return text.strip().toLowerCase(Locale.ROOT);
   }
 
   private static void checkKey(String key) {
-    if (!DEFAULT.toMap().containsKey(key)) {
+    if (!isSupportedKey(key)) {
       throw new IllegalArgumentException(
           "Topic setting '%s' is not supported; the settings are %s"
               .formatted(key, DEFAULT.toMap().keySet()));

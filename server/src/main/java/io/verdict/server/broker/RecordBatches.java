@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The layout and validation of Kafka's v2 record batch. */
 public final class RecordBatches {
+  public static final String CHECKSUM_MISMATCH = "Batch does not match its checksum";
+
   static final int BASE_OFFSET = 0;
   static final int LENGTH = 8;
   static final int LEADER_EPOCH = 12;
@@ -79,7 +81,7 @@ public final class RecordBatches {
           + (batch.length - LEADER_EPOCH);
     }
     if (buffer.getInt(CRC) != computeChecksum(batch)) {
-      return "Batch does not match its checksum";
+      return CHECKSUM_MISMATCH;
     }
     int attributes = buffer.getShort(ATTRIBUTES);
     if ((attributes & ~(COMPRESSION_MASK | TRANSACTIONAL_FLAG)) != 0) {

@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -42,8 +41,6 @@ final class AdminValidator {
   static final int MAX_REPLICATION_FACTOR = 7;
 
   static final int MAX_REPLICAS_PER_BROKER = 10_000;
-  private static final int DEFAULT_REPLICATION_FACTOR = 3;
-  private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.{1,2}$)[a-zA-Z0-9._-]{1,249}");
 
   /** Why an operation is refused. */
   static final class Rejection extends Exception {
@@ -107,7 +104,7 @@ final class AdminValidator {
   }
 
   private List<Change> createTopic(CreateTopic request) throws Rejection {
-    if (!TOPIC_NAME.matcher(request.name()).matches()) {
+    if (!TopicConfig.isValidTopicName(request.name())) {
       throw createInvalidRequest(
           "Topic name '%s' must be 1 to 249 ASCII letters, digits, '.', '_' or '-', and not '.' or '..'"
               .formatted(request.name()));
@@ -119,7 +116,7 @@ final class AdminValidator {
         request.partitionCount() == AdminOperation.USE_DEFAULT ? 1 : request.partitionCount();
     int replicationFactor =
         request.replicationFactor() == AdminOperation.USE_DEFAULT
-            ? DEFAULT_REPLICATION_FACTOR
+            ? TopicConfig.DEFAULT_REPLICATION_FACTOR
             : request.replicationFactor();
     if (partitionCount < 1) {
       throw createInvalidRequest("The partition count must be at least 1, not " + partitionCount);

@@ -4,15 +4,14 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.AuthorizedOperations;
 import io.verdict.server.kafka.KafkaRequest;
 import io.verdict.server.runtime.LoopContext;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
@@ -26,7 +25,6 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeGroupsResponse;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.timeline.SnapshotRegistry;
 
 /** Serves one request that lists, describes or deletes groups. */
@@ -106,7 +104,8 @@ final class AdminHandler {
             groups -> {
               for (DescribeGroupsResponseData.DescribedGroup group : groups) {
                 if (data.includeAuthorizedOperations() && group.errorCode() == Errors.NONE.code()) {
-                  group.setAuthorizedOperations(encodeAuthorizedOperations(group.groupId()));
+                  group.setAuthorizedOperations(
+                      AuthorizedOperations.encodeForGroup(request, group.groupId()));
                 }
                 if (request.getVersion() < FIRST_DESCRIBE_VERSION_WITH_MESSAGE) {
                   group.setErrorMessage(null);
@@ -159,20 +158,13 @@ final class AdminHandler {
       return createDescriptionError(group.groupId(), Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     return data.includeAuthorizedOperations() && group.errorCode() == Errors.NONE.code()
-        ? group.setAuthorizedOperations(encodeAuthorizedOperations(group.groupId()))
+        ? group.setAuthorizedOperations(
+            AuthorizedOperations.encodeForGroup(request, group.groupId()))
         : group;
   }
 
   private static DescribedGroup createDescriptionError(String name, Errors error) {
     return new DescribedGroup().setGroupId(name).setErrorCode(error.code());
-  }
-
-  private int encodeAuthorizedOperations(String name) {
-    return Utils.to32BitField(
-        Stream.of(Operation.READ, Operation.DESCRIBE, Operation.DELETE)
-            .filter(operation -> validator.isAllowed(operation, ResourceType.GROUP, name))
-            .map(operation -> AclOperation.valueOf(operation.name()).code())
-            .collect(Collectors.toSet()));
   }
 
   void deleteGroups(DeleteGroupsRequestData data) {

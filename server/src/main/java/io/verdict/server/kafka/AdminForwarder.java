@@ -5,6 +5,7 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.kafka.SendTimeBounds.Bound;
 import java.util.ArrayList;
@@ -162,6 +163,17 @@ final class AdminForwarder {
   }
 
   private static Errors getInvalidRequestError(AdminOperation operation) {
+    if (operation instanceof AdminOperation.CreateTopic topic) {
+      if (!TopicConfig.isValidTopicName(topic.name())) {
+        return Errors.INVALID_TOPIC_EXCEPTION;
+      }
+      return topic.partitionCount() == 0 || topic.partitionCount() < -1
+          ? Errors.INVALID_PARTITIONS
+          : Errors.INVALID_REPLICATION_FACTOR;
+    }
+    if (operation instanceof AdminOperation.DeleteUser) {
+      return Errors.RESOURCE_NOT_FOUND;
+    }
     if (operation instanceof AdminOperation.ConfigureTopic) {
       return Errors.INVALID_CONFIG;
     }

@@ -1,6 +1,8 @@
 package io.verdict.server.kafka;
 
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
@@ -39,6 +41,15 @@ final class AlterPartitionReassignmentsHandler
     pending.completePart();
   }
 
+  private static ApiError refuseCancellation(ClusterMetadata metadata, PartitionKey key) {
+    PartitionMetadata partition = metadata.getPartition(key.findGroupId(metadata));
+    return partition != null && !partition.isReassigning()
+        ? new ApiError(Errors.NO_REASSIGNMENT_IN_PROGRESS)
+        : new ApiError(
+            Errors.INVALID_REQUEST,
+            "A reassignment cannot be cancelled; reassign the partition to its former brokers");
+  }
+
   private void reassignPartition(
       KafkaRequest request,
       String topicName,
@@ -47,9 +58,9 @@ final class AlterPartitionReassignmentsHandler
       Consumer<ApiError> callback) {
     if (partition.replicas() == null) {
       callback.accept(
-          new ApiError(
-              Errors.INVALID_REQUEST,
-              "A reassignment cannot be cancelled; reassign the partition to its former brokers"));
+          refuseCancellation(
+              request.getConnection().loop.getMetadata(),
+              new PartitionKey(topicName, partition.partitionIndex())));
       return;
     }
     int[] nodeIds = partition.replicas().stream().mapToInt(Integer::intValue).toArray();

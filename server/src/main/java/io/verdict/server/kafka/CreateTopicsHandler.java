@@ -61,18 +61,27 @@ final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequestData> {
     if (!topic.assignments().isEmpty()) {
       return ASSIGNMENT_REFUSAL;
     }
+    Map<String, String> requested = new LinkedHashMap<>();
     for (CreatableTopicConfig config : topic.configs()) {
-      if (config.value() == null || configs.put(config.name(), config.value()) != null) {
+      if (config.value() == null || requested.put(config.name(), config.value()) != null) {
         return new ApiError(
             Errors.INVALID_CONFIG, "Topic setting '" + config.name() + "' is null or given twice");
       }
     }
     try {
+      configs.putAll(getFixedSettings(topic).removeSettings(requested));
       TopicConfig.parse(configs);
     } catch (IllegalArgumentException e) {
       return new ApiError(Errors.INVALID_CONFIG, e.getMessage());
     }
     return AdminForwarder.refuseInternalTopic(topic.name());
+  }
+
+  private static FixedTopicSettings getFixedSettings(CreatableTopic topic) {
+    return new FixedTopicSettings(
+        topic.replicationFactor() > 0
+            ? topic.replicationFactor()
+            : TopicConfig.DEFAULT_REPLICATION_FACTOR);
   }
 
   private CreatableTopicResult createResult(
@@ -97,7 +106,7 @@ final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequestData> {
           .setReplicationFactor((short) first.targetNodeIds().length);
     }
     for (var config :
-        DescribeConfigsHandler.describeConfigs(TopicConfig.normalizeConfigs(configs))) {
+        DescribeConfigsHandler.describeConfigs(configs, getFixedSettings(requested))) {
       result
           .configs()
           .add(

@@ -28,6 +28,9 @@ final class DescribeClusterHandler implements ApiHandler<DescribeClusterRequestD
     response
         .setClusterId(MetadataHandler.getClusterId(loop))
         .setControllerId(MetadataHandler.selectAdminBroker(loop));
+    if (data.includeClusterAuthorizedOperations()) {
+      response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
+    }
     for (BrokerMetadata broker : loop.getMetadata().getBrokers()) {
       if (broker.alive() || data.includeFencedBrokers()) {
         response

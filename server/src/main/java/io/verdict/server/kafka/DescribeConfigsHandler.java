@@ -5,6 +5,7 @@ import io.verdict.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -27,7 +28,10 @@ final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequestD
   public void handleRequest(KafkaRequest request, DescribeConfigsRequestData data) {
     request.sendResponse(
         new DescribeConfigsResponseData()
-            .setResults(data.resources().stream().map(this::describeResource).toList()));
+            .setResults(
+                data.resources().stream()
+                    .map(this::describeResource)
+                    .collect(Collectors.toCollection(ArrayList::new))));
   }
 
   private DescribeConfigsResult describeResource(DescribeConfigsResource resource) {
@@ -47,35 +51,45 @@ final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequestD
     }
     TopicMetadata topic = loop.getMetadata().getTopic(resource.resourceName());
     if (topic == null) {
-      return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+      return result.setErrorCode(
+          MetadataHandler.getAbsentTopicError(resource.resourceName()).code());
     }
     List<String> keys = resource.configurationKeys();
     return result.setConfigs(
-        describeConfigs(topic.configs()).stream()
+        describeConfigs(topic.configs(), FixedTopicSettings.forTopic(loop.getMetadata(), topic))
+            .stream()
             .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
             .toList());
   }
 
   /** Returns every setting of a topic with the valid, normalized {@code overrides}. */
-  static List<DescribeConfigsResourceResult> describeConfigs(Map<String, String> overrides) {
+  static List<DescribeConfigsResourceResult> describeConfigs(
+      Map<String, String> overrides, FixedTopicSettings fixedSettings) {
+    Map<String, String> values = TopicConfig.parse(overrides).toMap();
+    values.putAll(fixedSettings.getValues());
     List<DescribeConfigsResourceResult> configs = new ArrayList<>();
-    TopicConfig.parse(overrides)
-        .toMap()
-        .forEach(
-            (name, value) -> {
-              ConfigSource source =
-                  overrides.containsKey(name)
-                      ? ConfigSource.TOPIC_CONFIG
-                      : ConfigSource.DEFAULT_CONFIG;
-              ConfigType type = name.equals("cleanup.policy") ? ConfigType.LIST : ConfigType.LONG;
-              configs.add(
-                  new DescribeConfigsResourceResult()
-                      .setName(name)
-                      .setValue(value)
-                      .setConfigSource(source.id())
-                      .setConfigType(type.id())
-                      .setDocumentation(null));
-            });
+    values.forEach(
+        (name, value) -> {
+          ConfigSource source =
+              overrides.containsKey(name) ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG;
+          configs.add(
+              new DescribeConfigsResourceResult()
+                  .setName(name)
+                  .setValue(value)
+                  .setConfigSource(source.id())
+                  .setConfigType(getConfigType(name).id())
+                  .setDocumentation(null));
+        });
     return configs;
+  }
+
+  private static ConfigType getConfigType(String name) {
+    return switch (name) {
+      case "cleanup.policy" -> ConfigType.LIST;
+      case "compression.type", "message.timestamp.type" -> ConfigType.STRING;
+      case "max.message.bytes", "min.insync.replicas", "segment.bytes" -> ConfigType.INT;
+      case "unclean.leader.election.enable" -> ConfigType.BOOLEAN;
+      default -> ConfigType.LONG;
+    };
   }
 }

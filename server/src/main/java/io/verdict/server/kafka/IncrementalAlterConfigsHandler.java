@@ -1,6 +1,9 @@
 package io.verdict.server.kafka;
 
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.metadata.TopicMetadata;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,6 +67,17 @@ final class IncrementalAlterConfigsHandler
         refusal =
             new ApiError(
                 Errors.INVALID_CONFIG, "'" + config.name() + "' must be set to a value or deleted");
+      }
+    }
+    // MirrorMaker deletes every setting that its source topic does not override.
+    removedKeys.removeIf(key -> !TopicConfig.isSupportedKey(key));
+    ClusterMetadata metadata = request.getConnection().loop.getMetadata();
+    TopicMetadata topic = metadata.getTopic(resource.resourceName());
+    if (refusal == null && topic != null) {
+      try {
+        configs = FixedTopicSettings.forTopic(metadata, topic).removeSettings(configs);
+      } catch (IllegalArgumentException e) {
+        refusal = new ApiError(Errors.INVALID_CONFIG, e.getMessage());
       }
     }
     if (refusal != null) {

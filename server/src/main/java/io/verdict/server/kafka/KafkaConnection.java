@@ -14,9 +14,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,10 +92,6 @@ public final class KafkaConnection {
 
   public Authorizer getAuthorizer() {
     return loop.getContext().authorizer();
-  }
-
-  KafkaNode getNode() {
-    return loop.node;
   }
 
   public SendTimeBounds getSendTime() {
@@ -262,17 +256,12 @@ public final class KafkaConnection {
     }
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
-      ByteBuffer body = reader.buffer().duplicate();
       ApiMessage data = reader.readBody(request.getHeader());
       Errors denial = createGuard().checkRequest(apiKey, data);
       if (denial == Errors.NONE) {
         api.handler().handleRequest(request, data);
       } else {
-        request.sendResponse(
-            AbstractRequest.parseRequest(apiKey, request.getVersion(), new ByteBufferAccessor(body))
-                .request
-                .getErrorResponse(denial.exception())
-                .data());
+        RequestDenial.answerRequest(request, data, denial, api.handler());
       }
     } else if (apiKey == ApiKeys.API_VERSIONS) {
       new ApiVersionsHandler(loop).refuseVersion(request);

@@ -5,6 +5,7 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,6 +27,7 @@ public final class KafkaRequest {
   private boolean isComplete;
   private @Nullable AdminForwarder adminForwarder;
   private @Nullable ByteBuffer response;
+  private Consumer<ApiMessage> responseEditor = data -> {};
 
   KafkaRequest(KafkaConnection connection, RequestHeader header, int sizeBytes) {
     this.connection = connection;
@@ -46,7 +48,7 @@ public final class KafkaRequest {
 
   /** Returns whether this node accepts a timeout that was rounded up to {@code timeoutSeconds}. */
   public boolean isValidTransactionTimeout(int timeoutSeconds) {
-    return (timeoutSeconds - 1) * 1_000 < connection.getNode().getMaxTransactionTimeoutMillis();
+    return (timeoutSeconds - 1) * 1_000 < connection.loop.node.getMaxTransactionTimeoutMillis();
   }
 
   /**
@@ -79,12 +81,18 @@ public final class KafkaRequest {
     return header.apiVersion();
   }
 
+  /** Lets {@code editor} change the handler's response before it is sent. */
+  void setResponseEditor(Consumer<ApiMessage> editor) {
+    responseEditor = editor;
+  }
+
   /** Sends {@code data} after the responses to all earlier requests. */
   public void sendResponse(ApiMessage data) {
     sendResponse(data, getVersion());
   }
 
   void sendResponse(ApiMessage data, short version) {
+    responseEditor.accept(data);
     ResponseHeader responseHeader = header.toResponseHeader();
     try {
       response =

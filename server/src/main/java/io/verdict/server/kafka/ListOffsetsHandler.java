@@ -6,6 +6,7 @@ import io.verdict.server.broker.ReadResult;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -16,7 +17,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Finds offsets of committed records. The end of a partition is its last stable offset. */
+/**
+ * Finds offsets of committed records. With read_uncommitted, the latest offset is the log end:
+ * Kafka Streams and Connect read up to it, so that they miss no committed record behind an open
+ * transaction.
+ */
 final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
   private static final int FIRST_VERSION_WITH_EPOCH = 4;
   private static final int FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 5;
@@ -37,6 +42,7 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
   public void handleRequest(KafkaRequest request, ListOffsetsRequestData data) {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    boolean isReadCommitted = data.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     Set<PartitionKey> keys = new HashSet<>();
     for (ListOffsetsTopic topic : data.topics()) {
       ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
@@ -55,7 +61,8 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
           loop.<Result>callGroupLoop(
               groupId,
               (owner, callback) ->
-                  findConfirmedOffset(owner.getPartition(groupId), query, callback),
+                  findConfirmedOffset(
+                      owner.getPartition(groupId), query, isReadCommitted, callback),
               pending.addPart(result -> copyResult(result, target, request.getVersion())));
         }
       }
@@ -78,7 +85,10 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
 
   /** A leader learns of its successor late, and its end offset would omit committed records. */
   private static void findConfirmedOffset(
-      @Nullable Partition partition, ListOffsetsPartition query, Consumer<Result> callback) {
+      @Nullable Partition partition,
+      ListOffsetsPartition query,
+      boolean isReadCommitted,
+      Consumer<Result> callback) {
     Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
     if (partition == null || error != Errors.NONE) {
       callback.accept(new Result(error));
@@ -87,17 +97,23 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
     partition
         .getReplica()
         .confirmLeadership(
-            isConfirmed -> findOffset(isConfirmed ? partition : null, query, callback));
+            isConfirmed ->
+                findOffset(isConfirmed ? partition : null, query, isReadCommitted, callback));
   }
 
   private static void findOffset(
-      @Nullable Partition partition, ListOffsetsPartition query, Consumer<Result> callback) {
+      @Nullable Partition partition,
+      ListOffsetsPartition query,
+      boolean isReadCommitted,
+      Consumer<Result> callback) {
     Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
     long timestamp = query.timestamp();
     if (partition == null || error != Errors.NONE) {
       callback.accept(new Result(error));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       callback.accept(createResult(partition, partition.getLogStartOffset()));
+    } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP && !isReadCommitted) {
+      callback.accept(createResult(partition, partition.getLogEndOffset()));
     } else if (!partition.hasResolvedInheritedTransactions()) {
       // The last stable offset may still be below the one that the previous leader reported.
       callback.accept(new Result(Errors.OFFSET_NOT_AVAILABLE));

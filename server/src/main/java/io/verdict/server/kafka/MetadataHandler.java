@@ -5,6 +5,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
@@ -104,7 +105,27 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         }
       }
     }
+    if (data.includeClusterAuthorizedOperations()) {
+      response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
+    }
+    if (data.includeTopicAuthorizedOperations()) {
+      response.topics().forEach(topic -> addAuthorizedOperations(request, topic));
+    }
     return response;
+  }
+
+  private static void addAuthorizedOperations(KafkaRequest request, MetadataResponseTopic topic) {
+    if (topic.name() != null && mayDescribe(request, topic.name())) {
+      topic.setTopicAuthorizedOperations(
+          AuthorizedOperations.encodeForTopic(request, topic.name()));
+    }
+  }
+
+  /** A client waits for an unknown topic to be created, but gives up on an invalid name. */
+  static Errors getAbsentTopicError(String topicName) {
+    return TopicConfig.isValidTopicName(topicName)
+        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+        : Errors.INVALID_TOPIC_EXCEPTION;
   }
 
   static String getClusterId(KafkaLoop loop) {
@@ -140,7 +161,7 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
     return hasTopicName(topic)
         ? new MetadataResponseTopic()
             .setName(topic.name())
-            .setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
+            .setErrorCode(getAbsentTopicError(topic.name()).code())
         : new MetadataResponseTopic()
             .setName(version >= FIRST_VERSION_WITH_TOPIC_ID_LOOKUP ? null : "")
             .setTopicId(topic.topicId())

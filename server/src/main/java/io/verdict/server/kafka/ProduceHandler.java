@@ -177,14 +177,22 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
               ? new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended")
               : new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
       case OUT_OF_ORDER_WRITE -> new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
-      case INVALID_REQUEST ->
-          new Result(
-              Errors.INVALID_RECORD,
-              Objects.requireNonNullElse(
-                  RecordBatches.validateBatch(batch),
-                  "The batch has an invalid producer id, epoch or sequence"));
+      case INVALID_REQUEST -> convertInvalidBatch(batch);
       default -> new Result(Errors.UNKNOWN_SERVER_ERROR, error.name());
     };
+  }
+
+  /** A client resends a batch after CORRUPT_MESSAGE, which repairs damage in transit. */
+  private static Result convertInvalidBatch(byte[] batch) {
+    String defect =
+        Objects.requireNonNullElse(
+            RecordBatches.validateBatch(batch),
+            "The batch has an invalid producer id, epoch or sequence");
+    return new Result(
+        defect.equals(RecordBatches.CHECKSUM_MISMATCH)
+            ? Errors.CORRUPT_MESSAGE
+            : Errors.INVALID_RECORD,
+        defect);
   }
 
   /** The Java client splits and resends a batch after MESSAGE_TOO_LARGE, without a retry limit. */

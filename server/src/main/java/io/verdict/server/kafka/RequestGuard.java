@@ -42,7 +42,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
-/** The permission that each Kafka API needs. One denied element refuses the whole request. */
+/** The permission that each Kafka API needs. {@link RequestDenial} answers a denial. */
 public final class RequestGuard {
   private static final Map<ApiKeys, BiFunction<RequestGuard, ApiMessage, Errors>> RULES =
       new EnumMap<>(ApiKeys.class);
