@@ -153,3 +153,39 @@ tests:
           - exp_labels: {job: verdict, instance: n1, severity: warning}
             exp_annotations:
               summary: A segment on the node could not be read.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="verdict",instance="n1"}'
+        values: 1x10 0x20
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VerdictClusterDown}
+      - eval_time: 25m
+        alertname: VerdictClusterDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No node answers scrapes.
+  - interval: 1m
+    input_series:
+      - series: 'verdict_problem{job="verdict",instance="n1",kind="NODE_IMPAIRED",node="7"}'
+        values: 0x10 1x20
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VerdictNodeProblem}
+      - eval_time: 25m
+        alertname: VerdictNodeProblem
+        exp_alerts:
+          - exp_labels: {job: verdict, kind: NODE_IMPAIRED, node: "7", severity: warning}
+            exp_annotations:
+              summary: "Node 7: NODE_IMPAIRED."
+  - interval: 1m
+    input_series:
+      - series: 'verdict_problem{job="verdict",instance="n1",kind="LINK_FAILED",node="2",peer="7"}'
+        values: 0x10 1x20
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VerdictLinkFailed}
+      - eval_time: 25m
+        alertname: VerdictLinkFailed
+        exp_alerts:
+          - exp_labels: {job: verdict, node: "2", peer: "7", severity: warning}
+            exp_annotations:
+              summary: The link between nodes 2 and 7 has failed.

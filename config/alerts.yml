@@ -8,6 +8,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node does not answer scrapes.
+      - alert: VerdictClusterDown
+        expr: absent(up{job="verdict"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers scrapes.
+      - alert: VerdictNodeProblem
+        expr: max by (job, kind, node) (verdict_problem{kind=~"NODE_.*"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }}: {{ $labels.kind }}."
+      - alert: VerdictLinkFailed
+        expr: max by (job, node, peer) (verdict_problem{kind="LINK_FAILED"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The link between nodes {{ $labels.node }} and {{ $labels.peer }} has failed.
       - alert: VerdictNoControllerQuorum
         expr: verdict_controller_groups_without_quorum > 0
         for: 30s
@@ -15,7 +33,7 @@ groups:
         annotations:
           summary: The node sees no quorum for a shard or the metadata log.
       - alert: VerdictPartitionsOffline
-        expr: max by (job) (verdict_offline_partitions) > 0
+        expr: min by (job) (verdict_offline_partitions) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

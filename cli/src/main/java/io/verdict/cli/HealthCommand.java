@@ -1,14 +1,18 @@
 package io.verdict.cli;
 
-import io.verdict.client.ClusterStatus;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
-import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import io.verdict.server.health.Diagnosis;
+import io.verdict.server.health.Problem;
+import io.verdict.server.health.Problem.Status;
+import io.verdict.server.health.SurveyCollector;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,58 +25,57 @@ import picocli.CommandLine.Option;
 final class HealthCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+  /** Includes the time that a new process needs to connect to every node. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
   @Option(names = "--wait", paramLabel = "SECONDS", description = "Wait this long for health.")
   int waitSeconds;
 
-  record Report(boolean healthy, List<String> problems) {}
+  record Report(boolean healthy, Status status, List<String> problems) {
+    Report(Status status, List<String> problems) {
+      this(status == Status.HEALTHY, status, problems);
+    }
+
+    String formatText() {
+      String heading =
+          switch (status) {
+            case HEALTHY -> "Healthy.";
+            case DEGRADED -> "Degraded.";
+            case OUTAGE -> "Outage.";
+          };
+      return Stream.concat(Stream.of(heading), problems.stream()).collect(Collectors.joining("\n"));
+    }
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     try (VerdictAdmin admin = client.openAdmin()) {
       while (true) {
-        List<String> problems = findProblems(admin);
-        if (problems.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
-          output.printReport(
-              new Report(problems.isEmpty(), problems),
-              () -> problems.isEmpty() ? "Healthy." : String.join("\n", problems));
-          return problems.isEmpty() ? ExitCode.SUCCESS : ExitCode.ERROR;
+        Report report = checkHealth(admin);
+        if (report.healthy || System.nanoTime() - deadlineNanos >= 0) {
+          output.printReport(report, report::formatText);
+          return report.healthy ? ExitCode.SUCCESS : ExitCode.ERROR;
         }
         Thread.sleep(POLL_INTERVAL.toMillis());
       }
     }
   }
 
-  private static List<String> findProblems(VerdictAdmin admin) {
+  private static Report checkHealth(VerdictAdmin admin) {
     try {
-      ClusterStatus cluster = admin.describeCluster();
-      return cluster.hasQuorum()
-          ? findNodeProblems(admin, cluster)
-          : List.of("The metadata log or a shard has no quorum.");
-    } catch (VerdictException failure) {
-      return List.of(String.valueOf(failure.getMessage()));
-    }
-  }
-
-  private static List<String> findNodeProblems(VerdictAdmin admin, ClusterStatus cluster) {
-    List<String> problems = new ArrayList<>();
-    NodeStatuses nodes = NodeStatuses.queryNodes(admin, cluster);
-    nodes.unreachableNodeIds().forEach(id -> problems.add("Node " + id + " does not answer."));
-    int leaderlessCount = 1 + cluster.shardLeaders().size() + cluster.partitionCount();
-    for (NodeStatus node : nodes.statuses()) {
-      leaderlessCount -= node.servingGroupCount();
-      if (node.underReplicatedGroupCount() > 0) {
-        problems.add(
-            "Node %d leads %d groups with a missing or lagging replica."
-                .formatted(node.nodeId(), node.underReplicatedGroupCount()));
+      Diagnosis diagnosis =
+          new Diagnosis(new SurveyCollector(admin, RESPONSE_TIMEOUT).collectSurvey().join());
+      return new Report(
+          diagnosis.getStatus(), diagnosis.getProblems().stream().map(Problem::message).toList());
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof VerdictException cause) {
+        return new Report(Status.OUTAGE, List.of(String.valueOf(cause.getMessage())));
       }
+      throw failure;
     }
-    if (leaderlessCount > 0) {
-      problems.add(leaderlessCount + " groups have no leader with a quorum.");
-    }
-    return problems;
   }
 }

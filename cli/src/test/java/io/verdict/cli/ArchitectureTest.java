@@ -70,12 +70,12 @@ class ArchitectureTest {
   }
 
   @Test
-  void confinesTheClientLibraryToTheHttpService() {
+  void confinesTheClientLibraryToHttpAndHealth() {
     noClasses()
         .that()
         .resideInAPackage("io.verdict.server..")
         .and()
-        .resideOutsideOfPackage("..server.http..")
+        .resideOutsideOfPackages("..server.http..", "..server.health..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(

@@ -21,6 +21,7 @@ import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The HTTP service of real processes without TLS. */
 class HttpIT {
-  private static final String TOOLS_VARIABLE = "VERDICT_MONITORING_TOOLS";
   private static final List<ProducerRecord<String, String>> ORDER =
       List.of(new ProducerRecord<>("orders", "key", "value"));
 
@@ -71,6 +71,7 @@ class HttpIT {
         .isZero();
     Map<String, Object> properties = cluster.createClientProperties();
     properties.put("transaction.timeout.ms", 300_000);
+    properties.put("transactional.id", "stalled-service");
     producer = VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
   }
 
@@ -271,7 +272,7 @@ class HttpIT {
   }
 
   @Test
-  @EnabledIfEnvironmentVariable(named = TOOLS_VARIABLE, matches = ".+")
+  @EnabledIfEnvironmentVariable(named = MonitoringTools.DIRECTORY_VARIABLE, matches = ".+")
   void passesPromtool(@TempDir Path directory) throws Exception {
     Path metrics =
         Files.writeString(directory.resolve("metrics"), controller.getPath("/metrics").body());
@@ -280,39 +281,37 @@ class HttpIT {
             .redirectInput(metrics.toFile())
             .redirectErrorStream(true)
             .start();
-    checkSuccess(promtool);
+    MonitoringTools.checkSuccess(promtool);
   }
 
   @Test
-  @EnabledIfEnvironmentVariable(named = TOOLS_VARIABLE, matches = ".+")
+  @EnabledIfEnvironmentVariable(named = MonitoringTools.DIRECTORY_VARIABLE, matches = ".+")
   void showsTheStatusPageInChromium() throws Exception {
     String key = "<img src=x onerror=alert(1)>";
     assertThat(producer.commitRecords(key, ORDER)).isInstanceOf(Committed.class);
     Transaction transaction = openTransaction();
-    ProcessBuilder command =
-        new ProcessBuilder(
-            "node",
-            "src/test/resources/status_page.js",
+    Process browser =
+        MonitoringTools.startBrowser(
+            "incident",
             broker.url(),
             transaction.getHandle().toString(),
-            key);
-    command.environment().put("NODE_PATH", System.getenv(TOOLS_VARIABLE) + "/node_modules");
-    Process browser = command.redirectErrorStream(true).start();
+            key,
+            Long.toString(cluster.processes().getNode(2).findProcess().orElseThrow().pid()));
     try {
       for (int index = 0; !browser.waitFor(100, TimeUnit.MILLISECONDS); index++) {
-        assertThat(producer.commitRecords("load-" + index, ORDER)).isInstanceOf(Committed.class);
+        // The scenario pauses the only broker, so a call may have to be repeated.
+        String loadKey = "load-" + index;
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .pollDelay(Duration.ZERO)
+            .until(() -> producer.commitRecords(loadKey, ORDER) instanceof Committed);
       }
-      checkSuccess(browser);
+      MonitoringTools.checkSuccess(browser);
     } finally {
       browser.destroy();
       controller.resolveOutcome("handle", transaction.getHandle());
       producer.abortTransaction(transaction);
     }
-  }
-
-  private static void checkSuccess(Process process) throws Exception {
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
   }
 
   private static HttpProbe createProbe(TestCluster target, int nodeId) throws IOException {

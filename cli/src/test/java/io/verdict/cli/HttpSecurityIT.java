@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Authentication and authorization of the HTTP service, against real processes. */
@@ -115,6 +116,15 @@ class HttpSecurityIT {
     TransactionHandle unissued =
         new TransactionHandle(handle.clusterId(), new TransactionId(1L << 40, 0, 0, 0));
     assertThat(reader.getStatus(unissued).getField("error")).isEqualTo("OUTCOME_LOST");
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = MonitoringTools.DIRECTORY_VARIABLE, matches = ".+")
+  void signsInOverTlsInChromium() throws Exception {
+    createUser("viewer", "--operation describe --cluster");
+    MonitoringTools.checkSuccess(
+        MonitoringTools.startBrowser(
+            "signIn", anonymous.url(), "viewer", SecureCluster.USER_PASSWORD));
   }
 
   private static HttpProbe createUser(String name, String... aclOptions) throws IOException {

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -137,6 +138,35 @@ final class AdminCalls {
         nodeId,
         NodeMessage.GetNodeStatus::new,
         response -> call.complete((NodeMessage.NodeStatus) response));
+  }
+
+  void getNodeHealth(Call<HealthMessage.NodeHealth> call, int nodeId) {
+    askNode(
+        call,
+        nodeId,
+        HealthMessage.GetNodeHealth::new,
+        response -> call.complete((HealthMessage.NodeHealth) response));
+  }
+
+  void findTransactionalId(Call<Optional<String>> call, TransactionHandle handle) {
+    handle.checkCluster(session.getDescription().clusterId());
+    long producerId = handle.transactionId().producerId();
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(
+            Shards.getHomeShard(producerId, session.getDescription().shardCount())),
+        NodeIdentity.NO_NODE,
+        new HealthMessage.FindTransactionalId(requestId, producerId),
+        response ->
+            call.complete(
+                Optional.ofNullable(
+                    ((HealthMessage.TransactionalIdResult) response).transactionalId())));
+  }
+
+  List<OpenTransaction> mergeOpenTransactions(List<BrokerMessage.OpenTransaction> reports) {
+    return OpenTransaction.mergeReports(
+        reports, session.getDescription().clusterId(), view.getMetadata());
   }
 
   void recoverGroups(
@@ -276,10 +306,7 @@ final class AdminCalls {
     call.runWhen(
         "the brokers",
         () -> pendingNodeIds.stream().noneMatch(this::isBrokerAlive),
-        () ->
-            callback.accept(
-                OpenTransaction.mergeReports(
-                    reports, session.getDescription().clusterId(), view.getMetadata())));
+        () -> callback.accept(mergeOpenTransactions(reports)));
   }
 
   private boolean isBrokerAlive(int nodeId) {

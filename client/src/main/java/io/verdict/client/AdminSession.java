@@ -10,6 +10,7 @@ import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -214,6 +215,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(states.requestId(), states.error(), message);
     } else if (message instanceof NodeMessage.RecoveryReport report) {
       deliverResponse(report.requestId(), report.error(), message);
+    } else if (message instanceof HealthMessage.NodeHealth health) {
+      deliverResponse(health.requestId(), ErrorCode.NONE, message);
+    } else if (message instanceof HealthMessage.TransactionalIdResult result) {
+      deliverResponse(result.requestId(), result.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
       deliverResponse(status.requestId(), ErrorCode.NONE, message);
     }

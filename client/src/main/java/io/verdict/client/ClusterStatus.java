@@ -4,6 +4,8 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.net.Address;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -14,6 +16,8 @@ import java.util.stream.Stream;
  * The nodes and leaders of a cluster, as one client sees them.
  *
  * @param shardLeaders the leader of each state-log shard, by shard
+ * @param impairments the brokers that serve worse than their peers
+ * @param clusterVersion the highest protocol version that every node supports
  */
 public record ClusterStatus(
     UUID clusterId,
@@ -21,12 +25,14 @@ public record ClusterStatus(
     List<BrokerMetadata> brokers,
     Leader metadataLeader,
     List<Leader> shardLeaders,
-    int partitionCount) {
+    int partitionCount,
+    List<Impairment> impairments,
+    int clusterVersion) {
   /**
    * The leader of the metadata log or of a shard.
    *
    * @param nodeId the last known leader, or -1
-   * @param hasQuorum whether it has shown a quorum within the last 2 s
+   * @param hasQuorum whether it has shown a quorum recently
    */
   public record Leader(int nodeId, boolean hasQuorum) {}
 
@@ -42,7 +48,30 @@ public record ClusterStatus(
 
   /** Returns whether the metadata log and every shard have a quorum. */
   public boolean hasQuorum() {
-    return metadataLeader.hasQuorum() && shardLeaders.stream().allMatch(Leader::hasQuorum);
+    return getElectedLeaders().stream().allMatch(Leader::hasQuorum);
+  }
+
+  /** Returns the leader of the metadata log, and then those of the shards. */
+  public List<Leader> getElectedLeaders() {
+    return Stream.concat(Stream.of(metadataLeader), shardLeaders.stream()).toList();
+  }
+
+  /** Returns whether {@code nodeId} is a controller. */
+  public boolean isController(int nodeId) {
+    return controllers.stream().anyMatch(controller -> controller.nodeId() == nodeId);
+  }
+
+  /** Returns the address of one of {@link #getNodeIds}. */
+  public Address getAddress(int nodeId) {
+    return Stream.concat(
+            controllers.stream()
+                .filter(controller -> controller.nodeId() == nodeId)
+                .map(ClusterDescription.Controller::address),
+            brokers.stream()
+                .filter(broker -> broker.nodeId() == nodeId)
+                .map(BrokerMetadata::address))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("The cluster has no node " + nodeId));
   }
 
   static ClusterStatus describeCluster(ClusterDescription description, ClusterView view) {
@@ -56,7 +85,9 @@ public record ClusterStatus(
         IntStream.range(0, description.shardCount())
             .mapToObj(shard -> describeLeader(GroupIds.getShardGroupId(shard), view))
             .toList(),
-        view.getMetadata().getPartitions().size());
+        view.getMetadata().getPartitions().size(),
+        List.copyOf(view.getMetadata().getImpairments()),
+        view.getMetadata().getClusterVersion());
   }
 
   private static Leader describeLeader(int groupId, ClusterView view) {

@@ -92,7 +92,7 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
     if (earlier != null) {
       return earlier;
     }
-    registry.removeCall(this);
+    registry.removeCall(this, proposed);
     releaseResources();
     future.complete(proposed);
     return proposed;

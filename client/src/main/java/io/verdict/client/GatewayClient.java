@@ -14,6 +14,7 @@ import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
+import io.verdict.protocol.message.HealthMessage.CallReport;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -159,6 +160,14 @@ final class GatewayClient implements GatewayPool.Owner {
   void sendToLeaders(int[] groupIds, Message message) {
     if (canSend()) {
       sendToGateway(new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message)));
+    }
+  }
+
+  /** Reports the calls that {@code statistics} has counted, or keeps them if it cannot send. */
+  void reportCalls(CallStatistics statistics) {
+    CallReport report = canSend() ? statistics.takeReport(loop.getMonotonicNanos()) : null;
+    if (report != null) {
+      sendToGateway(report);
     }
   }
 

@@ -130,6 +130,7 @@ final class ProducerSession implements GatewayClient.Listener {
     reportQuorums();
     epochKeeper.advanceTime(nowNanos);
     driver.advanceTime(nowNanos);
+    cluster.reportCalls(registry.statistics);
     advanceClose();
   }
 

@@ -42,6 +42,7 @@ final class TransactionRegistry {
           Unknown.Reason.OVERLOADED,
           "Commit calls are arriving faster than the cluster completes them");
 
+  final CallStatistics statistics = new CallStatistics();
   private final Clock clock;
   private final UUID clusterId;
   private final int shardCount;
@@ -162,11 +163,15 @@ final class TransactionRegistry {
     return admission.hasBrokerLimit(clock.getMonotonicNanos());
   }
 
-  synchronized void removeCall(CommitCall call) {
+  synchronized void removeCall(CommitCall call, Outcome outcome) {
     if (!calls.remove(call)) {
+      if (outcome instanceof Unknown) {
+        statistics.recordRefusal();
+      }
       return;
     }
     long nowNanos = clock.getMonotonicNanos();
+    statistics.recordCall(nowNanos - call.startNanos, outcome);
     long responseNanos =
         nowNanos >= call.deadlineNanos ? nowNanos - call.startNanos : call.getMaxResponseNanos();
     if (responseNanos >= 0) {

@@ -378,7 +378,7 @@ public final class VerdictAdmin implements AutoCloseable {
     return runtime.awaitResult(call.get(), timeoutNanos);
   }
 
-  private <T> CompletableFuture<T> startCall(BiConsumer<AdminCalls, AdminSession.Call<T>> action) {
+  <T> CompletableFuture<T> startCall(BiConsumer<AdminCalls, AdminSession.Call<T>> action) {
     CompletableFuture<T> future = new CompletableFuture<>();
     future.whenComplete((unused, failure) -> pendingCallCount.decrementAndGet());
     synchronized (lock) {

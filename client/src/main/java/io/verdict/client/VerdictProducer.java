@@ -419,13 +419,15 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   /** Refuses before any record is serialized. */
   private @Nullable Unknown findRefusal(String key, @Nullable Instant keyCreationTime) {
     RefusedException refusal = registry.findRefusal(key);
-    return refusal == null
-        ? null
-        : new Unknown(
-            registry.createKeyHandle(key, keyCreationTime),
-            refusal.getReason(),
-            0,
-            String.valueOf(refusal.getMessage()));
+    if (refusal == null) {
+      return null;
+    }
+    registry.statistics.recordRefusal();
+    return new Unknown(
+        registry.createKeyHandle(key, keyCreationTime),
+        refusal.getReason(),
+        0,
+        String.valueOf(refusal.getMessage()));
   }
 
   private CommitCall startKeyedCommit(

@@ -8,27 +8,18 @@ public final class MessageCodec {
   public static final Codec<Message> INSTANCE =
       Codec.ofFamilies(
           Message.class,
-          Map.of(
-              0,
-              RaftMessage.class,
-              1,
-              NodeMessage.class,
-              2,
-              ControllerMessage.class,
-              3,
-              CoordinatorMessage.class,
-              4,
-              BrokerMessage.class,
-              5,
-              AuditMessage.class,
-              8,
-              GatewayMessage.class,
-              9,
-              TunnelMessage.class,
-              14,
-              TraceMessage.class,
-              15,
-              FaultMessage.class));
+          Map.ofEntries(
+              Map.entry(0, RaftMessage.class),
+              Map.entry(1, NodeMessage.class),
+              Map.entry(2, ControllerMessage.class),
+              Map.entry(3, CoordinatorMessage.class),
+              Map.entry(4, BrokerMessage.class),
+              Map.entry(5, AuditMessage.class),
+              Map.entry(8, GatewayMessage.class),
+              Map.entry(9, TunnelMessage.class),
+              Map.entry(13, HealthMessage.class),
+              Map.entry(14, TraceMessage.class),
+              Map.entry(15, FaultMessage.class)));
 
   private MessageCodec() {}
 }

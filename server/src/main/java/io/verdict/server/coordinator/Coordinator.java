@@ -32,6 +32,8 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
+import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
+import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Limits;
@@ -246,6 +248,15 @@ public final class Coordinator {
   }
 
   private void registerProducerHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        FindTransactionalId.class,
+        (connection, message) ->
+            routeToLeader(
+                true,
+                Shards.getHomeShard(message.producerId(), shardCount),
+                leader -> leader.directory().findTransactionalId(connection, message),
+                error ->
+                    connection.send(new TransactionalIdResult(message.requestId(), error, null))));
     dispatcher.register(
         OpenProducer.class,
         (connection, message) ->

@@ -4,6 +4,8 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescription;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
+import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
+import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -73,6 +75,21 @@ final class ProducerDirectory {
                         id -> describeEpoch(transactionalId, id, callback),
                         () -> callback.accept(List.of())));
           }
+        });
+  }
+
+  void findTransactionalId(Connection connection, FindTransactionalId message) {
+    if (pendingCount >= MAX_PENDING_REQUESTS) {
+      connection.send(new TransactionalIdResult(message.requestId(), ErrorCode.OVERLOADED, null));
+      return;
+    }
+    pendingCount++;
+    store.runQuery(
+        schema -> Optional.ofNullable(schema.getTransactionalId(message.producerId())),
+        id -> {
+          pendingCount--;
+          connection.send(
+              new TransactionalIdResult(message.requestId(), ErrorCode.NONE, id.orElse(null)));
         });
   }
 

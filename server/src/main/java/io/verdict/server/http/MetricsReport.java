@@ -13,18 +13,19 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.coordinator.KeyStoreUsage;
+import io.verdict.server.health.Problem;
+import io.verdict.server.http.HealthMonitor.ProblemKey;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
-import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageMetrics;
@@ -36,14 +37,18 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One scrape. Label values are enum constants only, so the number of series is fixed. */
+/** One scrape. Label values are enum constants and node ids only, which bounds the series. */
 final class MetricsReport {
   private static final String PREFIX = "verdict_";
 
@@ -61,12 +66,16 @@ final class MetricsReport {
       long oldestOpenMillis,
       KeyStoreUsage keyStore) {}
 
-  private record ClusterSample(
-      long groupsWithoutQuorum, long offlinePartitionCount, long deadBrokerCount) {}
+  private record ClusterSample(long groupsWithoutQuorum, long deadBrokerCount) {}
 
   private MetricsReport() {}
 
-  static CompletableFuture<Response> collectMetrics(ObservedNode node) {
+  static CompletableFuture<Response> collectMetrics(ObservedNode node, HealthMonitor health) {
+    // A survey connects to every node, so only the few controllers make one for a scrape.
+    CompletableFuture<Optional<HealthMonitor.Sample>> survey =
+        node.isController()
+            ? health.getSample().thenApply(Optional::of).exceptionally(failure -> Optional.empty())
+            : CompletableFuture.completedFuture(Optional.empty());
     return node.queryAllLoops(MetricsReport::sampleLoop)
         .thenCombine(
             node.queryFirstLoop(MetricsReport::sampleCluster),
@@ -78,6 +87,12 @@ final class MetricsReport {
               report.addStorageMetrics(node.getStorage());
               report.addSpaceMetrics(loops, node.getStorage().getMetrics().availableBytes());
               report.addProcessMetrics();
+              return report;
+            })
+        .thenCombine(
+            survey,
+            (report, sample) -> {
+              sample.ifPresent(report::addHealthMetrics);
               return report.toResponse();
             });
   }
@@ -116,12 +131,6 @@ final class MetricsReport {
         IntStream.concat(IntStream.of(GroupIds.METADATA), shardGroupIds)
             .filter(groupId -> !cluster.hasQuorum(groupId))
             .count(),
-        metadata.getPartitions().stream()
-            .filter(
-                partition ->
-                    partition.leaderId() == NodeIdentity.NO_NODE
-                        || !cluster.hasQuorum(partition.groupId()))
-            .count(),
         metadata.getBrokers().stream().filter(broker -> !broker.alive()).count());
   }
 
@@ -129,6 +138,14 @@ final class MetricsReport {
     List<LatencyHistogram> commits = loops.stream().map(LoopMetrics::commitLatency).toList();
     addHistogram(
         "commit_latency_seconds", "Time for a shard leader to make a commit durable.", commits);
+    addHistogram(
+        "commit_call_seconds",
+        "Duration of the commit calls that native producers reported to this node.",
+        loops.stream().map(LoopMetrics::callLatency).toList());
+    addCounter(
+        "unknown_outcomes",
+        "Reported commit calls that returned no final outcome.",
+        sumValues(loops, loop -> loop.unknownCalls().sum()));
     addCounter(
         "commits",
         "Transactions committed by this node's shard leaders.",
@@ -189,13 +206,40 @@ final class MetricsReport {
         "Shards and metadata log for which this node sees no quorum.",
         cluster.groupsWithoutQuorum());
     addGauge(
-        "offline_partitions",
-        "Partitions of the cluster without a leader or a live majority.",
-        cluster.offlinePartitionCount());
-    addGauge(
         "dead_brokers",
         "Registered brokers of the cluster that are down.",
         cluster.deadBrokerCount());
+  }
+
+  private void addHealthMetrics(HealthMonitor.Sample sample) {
+    addGauge(
+        "offline_partitions",
+        "Partitions that no broker within this controller's reach leads with a quorum.",
+        sample.survey().countOfflinePartitions());
+    GaugeSnapshot.Builder gauge =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "problem")
+            .help("1 for each problem that the health check finds.");
+    Set<ProblemKey> problems =
+        sample.diagnosis().getProblems().stream().map(ProblemKey::new).collect(Collectors.toSet());
+    Set<ProblemKey> series = new HashSet<>(problems);
+    Stream.of(Problem.Kind.values()).forEach(kind -> series.add(new ProblemKey(kind, null, null)));
+    for (ProblemKey key : series) {
+      Labels labels =
+          Labels.of(
+              "kind",
+              key.kind().name(),
+              "node",
+              Objects.toString(key.nodeId(), ""),
+              "peer",
+              Objects.toString(key.peerId(), ""));
+      gauge.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(labels)
+              .value(problems.contains(key) ? 1 : 0)
+              .build());
+    }
+    metrics.add(gauge.build());
   }
 
   private void addStorageMetrics(NodeStorage storage) {

@@ -1,13 +1,14 @@
 package io.verdict.server.http;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.coordinator.Coordinator;
 import io.verdict.server.raft.RaftHost;
+import io.verdict.server.runtime.Futures;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.wal.NodeStorage;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -53,8 +54,23 @@ public final class ObservedNode {
     return servingLoops.join();
   }
 
-  UUID getClusterId() {
-    return getLoops().get(0).context().identity().clusterId();
+  NodeIdentity getIdentity() {
+    return getLoops().get(0).context().identity();
+  }
+
+  boolean isController() {
+    return getLoops().get(0).coordinator() != null;
+  }
+
+  /** Runs {@code action} once the node serves, if it is a controller. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A node that fails to start exits.
+  void runIfController(Runnable action) {
+    servingLoops.thenRun(
+        () -> {
+          if (isController()) {
+            action.run();
+          }
+        });
   }
 
   NodeStorage getStorage() {
@@ -66,12 +82,7 @@ public final class ObservedNode {
   }
 
   <T> CompletableFuture<List<T>> queryAllLoops(Function<Loop, T> query) {
-    return collectResults(getLoops().stream().map(loop -> queryLoop(loop, query)).toList());
-  }
-
-  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+    return Futures.collectResults(getLoops().stream().map(loop -> queryLoop(loop, query)).toList());
   }
 
   /** Completes on another thread, so that dependent stages do not delay the event loop. */

@@ -5,6 +5,7 @@ import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.server.http.OutcomeApi.Report;
+import io.verdict.server.runtime.Futures;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ record OutcomeSearch(OutcomeApi outcomes, UUID clusterId, String principal) {
           "A key has 1 to %d bytes, and the text is no handle either. %s"
               .formatted(Limits.MAX_KEY_BYTES, handleDefect.getMessage()));
     }
-    return ObservedNode.collectResults(
+    return Futures.collectResults(
             keys.stream().map(key -> outcomes.lookupKey(principal, key, null)).toList())
         .thenApply(
             reports -> {

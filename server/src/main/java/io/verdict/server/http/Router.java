@@ -16,19 +16,28 @@ final class Router {
   private final ObservedNode node;
   private final AccessControl access;
   private final OutcomeApi outcomes;
-  private final ClusterOverview overview;
+  private final HealthMonitor health;
   private final Map<String, Response> resources =
       Map.of(
-          "/", Response.readResource("status.html", "text/html"),
-          "/status.css", Response.readResource("status.css", "text/css"),
-          "/status.js", Response.readResource("status.js", "text/javascript"),
-          "/openapi.yaml", Response.readResource("openapi.yaml", "application/yaml"));
+          "/",
+          Response.readResource("status.html", "text/html"),
+          "/status.css",
+          Response.readResource("status.css", "text/css"),
+          "/status.js",
+          Response.readResource("status.js", "text/javascript"),
+          "/chart.js",
+          Response.readResource("chart.js", "text/javascript"),
+          "/elements.js",
+          Response.readResource("elements.js", "text/javascript"),
+          "/openapi.yaml",
+          Response.readResource("openapi.yaml", "application/yaml"));
 
   Router(ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin) {
     this.node = node;
     this.access = access;
     outcomes = new OutcomeApi(node, access, admin);
-    overview = new ClusterOverview(node, admin);
+    health = new HealthMonitor(admin);
+    node.runIfController(health::startLogging);
   }
 
   CompletableFuture<Response> routeRequest(Request request) {
@@ -60,13 +69,19 @@ final class Router {
       case "/v1/lookup" -> toJson(outcomes.lookupKey(principal, request));
       case "/v1/search" ->
           toJson(
-              new OutcomeSearch(outcomes, node.getClusterId(), principal)
+              new OutcomeSearch(outcomes, node.getIdentity().clusterId(), principal)
                   .findOutcome(request.getParameter("query")));
       case "/v1/resolve" -> toJson(outcomes.resolveOutcome(principal, request));
       case "/v1/cluster" ->
-          toJson(authorizeDescribe(principal).thenCompose(unused -> overview.getReport()));
+          toJson(
+              authorizeDescribe(principal)
+                  .thenCompose(unused -> health.getSample())
+                  .thenApply(
+                      sample ->
+                          ClusterOverview.describeSample(sample, node.getIdentity().nodeId())));
       case "/metrics" ->
-          authorizeDescribe(principal).thenCompose(unused -> MetricsReport.collectMetrics(node));
+          authorizeDescribe(principal)
+              .thenCompose(unused -> MetricsReport.collectMetrics(node, health));
       default -> throw new HttpError(404, "UNKNOWN_PATH", "No such path; see /openapi.yaml");
     };
   }

@@ -226,11 +226,12 @@ public final class Node {
     DiscoveryHandler.register(context);
     Gateway.startGateway(context, cluster);
     acceptTunnels(context, cluster);
-    new NodeRequests(context, () -> servingLoops.getNow(List.of()), environment.cpuNanos())
-        .registerHandlers();
+    LoopQueries loopQueries = new LoopQueries(context, () -> servingLoops.getNow(List.of()));
+    new NodeRequests(context, loopQueries, environment.cpuNanos()).registerHandlers();
     Witness witness =
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
+    new HealthRequests(loopQueries, logStore).registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
 
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));

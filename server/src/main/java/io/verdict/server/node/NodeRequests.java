@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
@@ -10,17 +11,13 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
-import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.LoopContext;
-import java.util.ArrayList;
+import io.verdict.server.runtime.LoopMetrics;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Answers, on one event loop, the requests that concern all the loops of the node. */
-record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSupplier cpuNanos) {
+record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNanos) {
   void registerHandlers() {
     context.dispatcher().register(GetNodeStatus.class, this::reportStatus);
     context.dispatcher().register(RecoverGroups.class, this::recoverGroups);
@@ -29,9 +26,8 @@ record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSup
 
   private void reportStatus(Connection connection, GetNodeStatus request) {
     NodeIdentity identity = context.identity();
-    collectResults(
+    loops.collectResults(
         loop -> loop.raft().countLeaders(),
-        new ArrayList<>(),
         counts ->
             connection.send(
                 new NodeStatus(
@@ -44,37 +40,17 @@ record NodeRequests(LoopContext context, Supplier<List<NodeLoop>> loops, LongSup
                     counts.stream().mapToInt(LeaderCounts::servingCount).sum(),
                     counts.stream().mapToInt(LeaderCounts::underReplicatedCount).sum(),
                     LatencyHistogram.sumBucketCounts(
-                        loops.get().stream()
-                            .map(loop -> loop.context().metrics().commitLatency())
-                            .toList()))));
+                        loops.getMetrics().stream().map(LoopMetrics::commitLatency).toList()))));
   }
 
   private void recoverGroups(Connection connection, RecoverGroups request) {
-    collectResults(
+    loops.collectResults(
         loop -> loop.raft().recoverGroups(request.directoryIds(), request.apply()),
-        new ArrayList<>(),
         groups ->
             connection.send(
                 new RecoveryReport(
                     request.requestId(),
                     ErrorCode.NONE,
                     groups.stream().flatMap(List::stream).toList())));
-  }
-
-  /** Runs {@code query} on each remaining loop in turn, then {@code callback} on this one. */
-  private <T> void collectResults(
-      Function<NodeLoop, T> query, List<T> results, Consumer<List<T>> callback) {
-    if (results.size() == loops.get().size()) {
-      context.loop().execute(() -> callback.accept(results));
-      return;
-    }
-    NodeLoop next = loops.get().get(results.size());
-    next.context()
-        .loop()
-        .execute(
-            () -> {
-              results.add(query.apply(next));
-              collectResults(query, results, callback);
-            });
   }
 }

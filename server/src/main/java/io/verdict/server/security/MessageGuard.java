@@ -65,6 +65,10 @@ import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.HealthMessage.CallReport;
+import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
+import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
+import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
@@ -98,6 +102,7 @@ public final class MessageGuard {
     // These reveal the nodes only; the publisher applies MetadataFilter to a subscription.
     allowAuthenticated(
         GetDescription.class, Ping.class, Subscribe.class, Poll.class, GetNodeStatus.class);
+    allowAuthenticated(GetNodeHealth.class, CallReport.class);
     // The broker or shard checks these against the principal that opened the producer epoch.
     allowAuthenticated(
         ProducerPing.class,
@@ -134,6 +139,10 @@ public final class MessageGuard {
   }
 
   private void addTransactionRules() {
+    addRule(
+        FindTransactionalId.class,
+        (principal, request) -> authorizeOnCluster(principal, DESCRIBE),
+        (request, error) -> new TransactionalIdResult(request.requestId(), error, null));
     addRule(
         GetTransactionOwner.class,
         (principal, request) -> authorizeOnCluster(principal, DESCRIBE),

@@ -1,11 +1,11 @@
 package io.verdict.server.wal;
 
+import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.Worker;
 import io.verdict.server.runtime.WorkerMonitor;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.verdict.server.wal;
 
+import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.runtime.Disk.DiskFullException;
-import io.verdict.server.runtime.LatencyHistogram;
 import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -38,6 +38,8 @@ class MessageGuardTest {
             "MarkerPage",
             "MetadataUpdate",
             "NodeStatus",
+            "NodeHealth",
+            "TransactionalIdResult",
             "OpenProducerResponse",
             "OpenTransactionList",
             "PollResponse",

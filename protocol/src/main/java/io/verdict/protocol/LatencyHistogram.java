@@ -1,4 +1,4 @@
-package io.verdict.server.runtime;
+package io.verdict.protocol;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +9,9 @@ import java.util.stream.LongStream;
 
 /** Counts durations in fixed buckets. One thread records, without a lock; any thread may read. */
 public final class LatencyHistogram {
+  /** The limit on one count that another process reports, which rules out an overflow. */
+  public static final long MAX_ADDED_COUNT = 1 << 24;
+
   /** The inclusive upper bounds, from 100 µs to 10 s. One more bucket holds longer durations. */
   private static final long[] BOUND_NANOS =
       LongStream.iterate(10_000, scale -> scale * 10)
@@ -39,6 +42,20 @@ public final class LatencyHistogram {
     int index = position < 0 ? ~position : position;
     counts.setOpaque(index, counts.getPlain(index) + 1);
     totalNanos.setOpaque(totalNanos.getPlain() + nanos);
+  }
+
+  /** Adds another process's counts. Returns false, and adds nothing, if they are malformed. */
+  public boolean addCounts(long[] bucketCounts, long nanos) {
+    if (bucketCounts.length != counts.length()
+        || nanos < 0
+        || Arrays.stream(bucketCounts).anyMatch(count -> count < 0 || count > MAX_ADDED_COUNT)) {
+      return false;
+    }
+    for (int index = 0; index < bucketCounts.length; index++) {
+      counts.setOpaque(index, counts.getPlain(index) + bucketCounts[index]);
+    }
+    totalNanos.setOpaque(totalNanos.getPlain() + nanos);
+    return true;
   }
 
   public long getCount() {

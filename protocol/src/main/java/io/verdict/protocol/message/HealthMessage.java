@@ -1,0 +1,57 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
+import io.verdict.protocol.metadata.Impairment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages of the health check, from wire version 2. None influences a node's behavior. */
+public sealed interface HealthMessage extends Message {
+
+  /** Asks the receiving node what it observes. */
+  @Tag(1)
+  record GetNodeHealth(long requestId) implements HealthMessage {}
+
+  /**
+   * Answers {@link GetNodeHealth}.
+   *
+   * @param servedPartitionCount the partitions that it leads with a quorum
+   * @param relayedNodeIds the nodes that it reaches only through a third one
+   * @param impairments its findings about controllers; those about brokers are in the metadata
+   * @param blockers the transactions that have held back its readers longest, or null if the
+   *     requester may not describe the cluster
+   * @param calls the sum of the reports that producers have sent it since it started
+   */
+  @Tag(2)
+  record NodeHealth(
+      long requestId,
+      boolean diskFull,
+      int servedPartitionCount,
+      List<Integer> relayedNodeIds,
+      List<Impairment> impairments,
+      @Nullable List<OpenTransaction> blockers,
+      CallReport calls)
+      implements HealthMessage {}
+
+  /**
+   * A producer tells any node about the commit calls that have ended since its last report.
+   *
+   * @param latencyCounts the admitted calls by bucket of {@code LatencyHistogram}, whatever their
+   *     outcome
+   * @param unknownCount the calls that returned no final outcome, refused ones included
+   */
+  @Tag(3)
+  record CallReport(long[] latencyCounts, long totalNanos, long unknownCount)
+      implements HealthMessage {}
+
+  /** Asks a producer's home shard for its transactional id. */
+  @Tag(4)
+  record FindTransactionalId(long requestId, long producerId) implements HealthMessage {}
+
+  /** Answers {@link FindTransactionalId}; {@code transactionalId} is null if there is none. */
+  @Tag(5)
+  record TransactionalIdResult(long requestId, ErrorCode error, @Nullable String transactionalId)
+      implements HealthMessage {}
+}

@@ -1,0 +1,201 @@
+package io.verdict.server.health;
+
+import io.verdict.client.ClusterStatus;
+import io.verdict.client.OpenTransaction;
+import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.server.health.ClusterSurvey.Blocker;
+import io.verdict.server.health.ClusterSurvey.Node;
+import io.verdict.server.health.Problem.Kind;
+import io.verdict.server.health.Problem.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Derives a cluster's problems from a survey. */
+public final class Diagnosis {
+  private static final Duration MIN_BLOCKED_DURATION = Duration.ofSeconds(5);
+
+  private final ClusterSurvey survey;
+  private final ClusterStatus cluster;
+  private final List<Problem> problems = new ArrayList<>();
+
+  public Diagnosis(ClusterSurvey survey) {
+    this.survey = survey;
+    cluster = survey.cluster();
+    checkControllers();
+    checkPartitions();
+    survey.nodes().forEach(this::checkNode);
+    cluster.impairments().forEach(this::reportImpairment);
+    cluster.controllers().forEach(controller -> checkImpairment(controller.nodeId()));
+    survey.blockers().forEach(this::checkBlocker);
+  }
+
+  /** Returns the problems, most urgent first. */
+  public List<Problem> getProblems() {
+    return problems.stream().distinct().sorted(Comparator.comparing(Problem::kind)).toList();
+  }
+
+  public Status getStatus() {
+    return problems.stream()
+        .map(problem -> problem.kind().getStatus())
+        .max(Comparator.naturalOrder())
+        .orElse(Status.HEALTHY);
+  }
+
+  private void checkControllers() {
+    List<Integer> missingIds = findControllers(node -> node.status() == null);
+    int controllerCount = cluster.controllers().size();
+    if (!cluster.hasQuorum()) {
+      long failedShardCount =
+          cluster.shardLeaders().stream().filter(leader -> !leader.hasQuorum()).count();
+      int shardCount = cluster.shardLeaders().size();
+      String effect;
+      if (failedShardCount == shardCount) {
+        effect = "No transaction can commit or resolve: the controllers have no quorum.";
+      } else if (failedShardCount > 0) {
+        effect =
+            "%d of %d shards have no quorum, so their transactions cannot commit."
+                .formatted(failedShardCount, shardCount);
+      } else {
+        effect = "The metadata log has no quorum, so no partition can fail over.";
+      }
+      String cause =
+          missingIds.isEmpty()
+              ? " Every controller answers, so check the network between them."
+              : " Of %d controllers, %s do not answer.".formatted(controllerCount, missingIds);
+      problems.add(new Problem(Kind.NO_QUORUM, null, effect + cause));
+    }
+    List<Integer> fullIds =
+        findControllers(node -> node.health() != null && node.health().diskFull());
+    if (!fullIds.isEmpty() && 2 * (fullIds.size() + missingIds.size()) >= controllerCount) {
+      problems.add(
+          new Problem(
+              Kind.NO_DISK_SPACE,
+              null,
+              "Commits are refused: the disks of controllers %s are full.".formatted(fullIds)));
+    }
+  }
+
+  private void checkPartitions() {
+    int offlineCount = survey.countOfflinePartitions();
+    if (offlineCount > 0) {
+      problems.add(
+          new Problem(
+              Kind.PARTITIONS_OFFLINE,
+              null,
+              "%d of %d partitions have no leader with a quorum."
+                  .formatted(offlineCount, cluster.partitionCount())));
+    }
+  }
+
+  private void checkNode(Node node) {
+    NodeStatus status = node.status();
+    if (status == null) {
+      addNodeProblem(Kind.NODE_UNREACHABLE, node.id(), "does not answer");
+      return;
+    }
+    if (!isInContact(node.id())) {
+      addNodeProblem(Kind.NODE_ISOLATED, node.id(), "answers, but the controllers do not hear it");
+    }
+    if (status.underReplicatedGroupCount() > 0) {
+      addNodeProblem(
+          Kind.UNDER_REPLICATED,
+          node.id(),
+          "leads %d groups with a missing or lagging replica"
+              .formatted(status.underReplicatedGroupCount()));
+    }
+    NodeHealth health = node.health();
+    if (health != null) {
+      if (health.diskFull()) {
+        addNodeProblem(Kind.DISK_FULL, node.id(), "has a full disk");
+      }
+      health.relayedNodeIds().forEach(peerId -> checkLink(node.id(), peerId));
+    }
+  }
+
+  /** Every link of a node that is down or isolated has failed, which is one problem. */
+  private void checkLink(int nodeId, int peerId) {
+    if (isInContact(nodeId) && isInContact(peerId)) {
+      int lowerId = Math.min(nodeId, peerId);
+      int higherId = Math.max(nodeId, peerId);
+      problems.add(
+          new Problem(
+              Kind.LINK_FAILED,
+              lowerId,
+              higherId,
+              "The link between nodes %d and %d has failed.".formatted(lowerId, higherId)));
+    }
+  }
+
+  /** One other controller's finding may be that controller's own fault. */
+  private void checkImpairment(int controllerId) {
+    Map<Integer, Impairment> findingsByReporter = new TreeMap<>();
+    for (Node node : survey.nodes()) {
+      if (node.health() != null) {
+        node.health().impairments().stream()
+            .filter(finding -> finding.nodeId() == controllerId)
+            .forEach(finding -> findingsByReporter.put(node.id(), finding));
+      }
+    }
+    if (findingsByReporter.containsKey(controllerId) || findingsByReporter.size() > 1) {
+      reportImpairment(
+          findingsByReporter.getOrDefault(
+              controllerId, findingsByReporter.values().iterator().next()));
+    }
+  }
+
+  private void reportImpairment(Impairment impairment) {
+    if (isInContact(impairment.nodeId())) {
+      addNodeProblem(
+          Kind.NODE_IMPAIRED,
+          impairment.nodeId(),
+          "is impaired (%s: %s)%s"
+              .formatted(
+                  impairment.cause().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                  impairment.detail(),
+                  impairment.demoted() ? ", and its leaderships are moved away" : ""));
+    }
+  }
+
+  private void checkBlocker(Blocker blocker) {
+    OpenTransaction transaction = blocker.transaction();
+    if (transaction.age().compareTo(MIN_BLOCKED_DURATION) >= 0) {
+      problems.add(
+          new Problem(
+              Kind.READERS_BLOCKED,
+              null,
+              "A transaction of %s has held back readers for %d s: %s"
+                  .formatted(
+                      blocker.owner(), transaction.age().toSeconds(), transaction.handle())));
+    }
+  }
+
+  private void addNodeProblem(Kind kind, int nodeId, String predicate) {
+    problems.add(
+        new Problem(
+            kind,
+            nodeId,
+            "Node %d at %s %s.".formatted(nodeId, cluster.getAddress(nodeId), predicate)));
+  }
+
+  private boolean isInContact(int nodeId) {
+    return survey.nodes().stream().anyMatch(node -> node.id() == nodeId && node.status() != null)
+        && cluster.brokers().stream()
+            .noneMatch(broker -> broker.nodeId() == nodeId && !broker.alive());
+  }
+
+  private List<Integer> findControllers(Predicate<Node> filter) {
+    return survey.nodes().stream()
+        .filter(node -> cluster.isController(node.id()))
+        .filter(filter)
+        .map(Node::id)
+        .toList();
+  }
+}

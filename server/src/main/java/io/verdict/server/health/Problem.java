@@ -1,0 +1,49 @@
+package io.verdict.server.health;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One finding of the health check.
+ *
+ * @param nodeId the node at fault, if there is one
+ * @param peerId the other end of a failed link
+ */
+public record Problem(
+    Kind kind, @Nullable Integer nodeId, @Nullable Integer peerId, String message) {
+
+  /** The state of a cluster, from best to worst. */
+  public enum Status {
+    HEALTHY,
+    DEGRADED,
+    OUTAGE
+  }
+
+  /** The kinds of problem, most urgent first. */
+  public enum Kind {
+    NO_QUORUM(Status.OUTAGE),
+    NO_DISK_SPACE(Status.OUTAGE),
+    PARTITIONS_OFFLINE(Status.OUTAGE),
+    NODE_UNREACHABLE(Status.DEGRADED),
+    NODE_ISOLATED(Status.DEGRADED),
+    NODE_IMPAIRED(Status.DEGRADED),
+    DISK_FULL(Status.DEGRADED),
+    LINK_FAILED(Status.DEGRADED),
+    UNDER_REPLICATED(Status.DEGRADED),
+    /** An application may keep a transaction open on purpose, so this forbids no maintenance. */
+    READERS_BLOCKED(Status.HEALTHY);
+
+    private final Status status;
+
+    Kind(Status status) {
+      this.status = status;
+    }
+
+    public Status getStatus() {
+      return status;
+    }
+  }
+
+  Problem(Kind kind, @Nullable Integer nodeId, String message) {
+    this(kind, nodeId, null, message);
+  }
+}

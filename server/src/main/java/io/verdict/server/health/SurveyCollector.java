@@ -1,0 +1,91 @@
+package io.verdict.server.health;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.verdict.client.ClusterStatus;
+import io.verdict.client.HealthQueries;
+import io.verdict.client.OpenTransaction;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.PastedText;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.server.health.ClusterSurvey.Blocker;
+import io.verdict.server.health.ClusterSurvey.Node;
+import io.verdict.server.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Asks the nodes themselves, because the metadata stops changing when the controllers lose their
+ * quorum. A silent node delays a survey by {@code responseTimeout}, and never fails it.
+ */
+public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
+  private static final int MAX_BLOCKER_COUNT = 10;
+
+  public CompletableFuture<ClusterSurvey> collectSurvey() {
+    return admin.describeClusterAsync().thenCompose(this::queryNodes);
+  }
+
+  private CompletableFuture<ClusterSurvey> queryNodes(ClusterStatus cluster) {
+    return Futures.collectResults(
+            cluster.getNodeIds().stream().map(id -> queryNode(cluster, id)).toList())
+        .thenCompose(
+            nodes ->
+                describeBlockers(nodes)
+                    .thenApply(blockers -> new ClusterSurvey(cluster, nodes, blockers)));
+  }
+
+  private CompletableFuture<Node> queryNode(ClusterStatus cluster, int nodeId) {
+    CompletableFuture<Optional<NodeHealth>> healthResponse =
+        cluster.clusterVersion() >= Versions.V2
+            ? limitWait(new HealthQueries(admin).getNodeHealth(nodeId))
+            : completedFuture(Optional.empty());
+    return limitWait(admin.getNodeStatusAsync(nodeId))
+        .thenCombine(
+            healthResponse,
+            (status, health) -> new Node(nodeId, status.orElse(null), health.orElse(null)));
+  }
+
+  private CompletableFuture<List<Blocker>> describeBlockers(List<Node> nodes) {
+    List<BrokerMessage.OpenTransaction> reports = new ArrayList<>();
+    for (Node node : nodes) {
+      if (node.health() != null && node.health().blockers() != null) {
+        reports.addAll(node.health().blockers());
+      }
+    }
+    return new HealthQueries(admin)
+        .mergeOpenTransactions(reports)
+        .thenCompose(
+            transactions ->
+                Futures.collectResults(
+                    transactions.stream().limit(MAX_BLOCKER_COUNT).map(this::findOwner).toList()));
+  }
+
+  private CompletableFuture<Blocker> findOwner(OpenTransaction transaction) {
+    TransactionHandle handle = transaction.handle();
+    return limitWait(new HealthQueries(admin).findTransactionalId(handle))
+        .thenCombine(
+            limitWait(admin.getOwnerAsync(handle)),
+            (transactionalId, principal) ->
+                new Blocker(
+                    transaction,
+                    transactionalId
+                            .flatMap(id -> id)
+                            .map(id -> "transactional.id " + PastedText.formatVisibly(id))
+                            .orElse("producer " + handle.transactionId().producerId())
+                        + principal.map(name -> " of " + name).orElse("")));
+  }
+
+  private <T> CompletableFuture<Optional<T>> limitWait(CompletableFuture<T> future) {
+    return future
+        .thenApply(Optional::of)
+        .exceptionally(failure -> Optional.empty())
+        .completeOnTimeout(Optional.empty(), responseTimeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+}

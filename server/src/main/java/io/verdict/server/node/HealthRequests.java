@@ -1,0 +1,111 @@
+package io.verdict.server.node;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.LatencyHistogram;
+import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
+import io.verdict.protocol.message.HealthMessage.CallReport;
+import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
+import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.raft.LogStore;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LoopMetrics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Reports what the node's event loops observe, for the health check. */
+record HealthRequests(LoopQueries loops, LogStore logStore) {
+  /** A younger transaction is ordinary work in progress. */
+  private static final long MIN_BLOCKER_AGE_MILLIS = 1_000;
+
+  private static final int MAX_BLOCKED_PARTITION_COUNT = 500;
+
+  private record LoopHealth(
+      int servedPartitionCount,
+      List<Integer> relayedNodeIds,
+      List<Impairment> impairments,
+      List<OpenTransaction> blockers) {}
+
+  void registerHandlers() {
+    LoopContext context = loops.context();
+    context
+        .dispatcher()
+        .register(
+            GetNodeHealth.class,
+            (connection, request) ->
+                loops.collectResults(
+                    HealthRequests::observeLoop,
+                    results -> reportHealth(connection, request, results)));
+    context
+        .dispatcher()
+        .register(CallReport.class, (connection, report) -> addCalls(context.metrics(), report));
+  }
+
+  private static void addCalls(LoopMetrics metrics, CallReport report) {
+    if (metrics.callLatency().addCounts(report.latencyCounts(), report.totalNanos())) {
+      metrics
+          .unknownCalls()
+          .add(Math.max(0, Math.min(report.unknownCount(), LatencyHistogram.MAX_ADDED_COUNT)));
+    }
+  }
+
+  private static LoopHealth observeLoop(NodeLoop loop) {
+    int servedCount = 0;
+    List<OpenTransaction> blockers = new ArrayList<>();
+    Broker broker = loop.broker();
+    for (Partition partition : broker == null ? List.<Partition>of() : broker.getPartitions()) {
+      if (partition.isLeader()
+          && Objects.requireNonNull(loop.raft().getReplica(partition.getGroupId())).hasQuorum()) {
+        servedCount++;
+        partition.listOpenTransactions(1).stream()
+            .filter(oldest -> oldest.ageMillis() >= MIN_BLOCKER_AGE_MILLIS)
+            .forEach(blockers::add);
+      }
+    }
+    return new LoopHealth(
+        servedCount,
+        loop.context().cluster().getRelayedNodeIds(),
+        loop.raft().getControllerImpairments(),
+        blockers);
+  }
+
+  private void reportHealth(
+      Connection connection, GetNodeHealth request, List<LoopHealth> results) {
+    ErrorCode error =
+        loops
+            .context()
+            .authorizer()
+            .authorizeRequest(
+                connection.getPeer().principal(),
+                Operation.DESCRIBE,
+                ResourceType.CLUSTER,
+                ResourceType.CLUSTER_NAME);
+    List<OpenTransaction> blockers =
+        results.stream()
+            .flatMap(loop -> loop.blockers.stream())
+            .sorted(Comparator.comparingLong(OpenTransaction::ageMillis).reversed())
+            .limit(MAX_BLOCKED_PARTITION_COUNT)
+            .toList();
+    List<LatencyHistogram> latencies =
+        loops.getMetrics().stream().map(LoopMetrics::callLatency).toList();
+    connection.send(
+        new NodeHealth(
+            request.requestId(),
+            logStore.isDiskFull(),
+            results.stream().mapToInt(LoopHealth::servedPartitionCount).sum(),
+            results.stream().flatMap(loop -> loop.relayedNodeIds.stream()).distinct().toList(),
+            results.stream().flatMap(loop -> loop.impairments.stream()).toList(),
+            error == ErrorCode.NONE ? blockers : null,
+            new CallReport(
+                LatencyHistogram.sumBucketCounts(latencies),
+                latencies.stream().mapToLong(LatencyHistogram::getTotalNanos).sum(),
+                loops.getMetrics().stream().mapToLong(loop -> loop.unknownCalls().sum()).sum())));
+  }
+}
