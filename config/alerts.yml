@@ -80,7 +80,7 @@ groups:
         annotations:
           summary: A broker keeps refusing writes.
       - alert: VerdictKeyStoreFilling
-        expr: verdict_key_store_days_left < 14
+        expr: verdict_key_store_remaining_seconds < 14 * 86400
         for: 15m
         labels: {severity: warning}
         annotations:

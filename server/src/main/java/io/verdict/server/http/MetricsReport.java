@@ -270,8 +270,8 @@ final class MetricsReport {
     addGauge("disk_available_bytes", "Free disk space beyond the reserve.", availableBytes);
     addGauge("key_store_bytes", "Disk space of keys, outcomes and epochs.", usage.storedBytes());
     addGauge(
-        "key_store_days_left",
-        "Days until idempotency keys fill the disk, at the rate of the last one to two days.",
+        "key_store_remaining_seconds",
+        "Time until idempotency keys fill the disk, at the rate of the last one to two days.",
         Math.min(MAX_DAYS_LEFT, usage.computeDaysLeft(availableBytes)));
   }
 
