@@ -77,6 +77,9 @@ final class KeyedCommitCall extends CommitCall {
   Outcome giveUp(Unknown.Reason reason, String detail) {
     Transaction current = attempt;
     if (current != null) {
+      if (current.getOutcome() instanceof Committed committed) {
+        return addAttemptCount(committed);
+      }
       current.abortLocally(toAbortReason(reason), detail);
     }
     return new Unknown(handle, reason, attemptCount, detail + lastFailure);
@@ -91,7 +94,7 @@ final class KeyedCommitCall extends CommitCall {
   @Override
   void receiveOutcome(FinalOutcome decided, Unknown.@Nullable Reason failure) {
     if (decided instanceof Committed committed) {
-      completeCall(new Committed(committed.handle(), false, attemptCount, committed.positions()));
+      completeCall(addAttemptCount(committed));
       return;
     }
     Aborted aborted = (Aborted) decided;
@@ -103,6 +106,10 @@ final class KeyedCommitCall extends CommitCall {
     } else {
       lastFailure = "; an attempt was aborted: " + aborted.detail();
     }
+  }
+
+  private Committed addAttemptCount(Committed committed) {
+    return new Committed(committed.handle(), false, attemptCount, committed.positions());
   }
 
   @Override

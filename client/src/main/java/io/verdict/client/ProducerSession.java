@@ -67,7 +67,13 @@ final class ProducerSession implements GatewayClient.Listener {
     } else if (message instanceof BrokerMessage.WriteOffsetsResponse response) {
       driver.receiveOffsetsResponse(response);
     } else if (message instanceof CoordinatorMessage.TransactionStatus status) {
-      driver.receiveStatus(status);
+      driver.receiveStatus(status, /* horizonMillis= */ Long.MAX_VALUE);
+      advanceClose();
+    } else if (message instanceof CoordinatorMessage.StableCommit commit) {
+      driver.receiveStatus(commit.toStatus(), commit.horizonMillis());
+      advanceClose();
+    } else if (message instanceof BrokerMessage.WriteLocation location) {
+      driver.positions.receiveLocation(location);
       advanceClose();
     } else if (message instanceof CoordinatorMessage.OpenProducerResponse response) {
       epochKeeper.receiveResponse(response);

@@ -106,10 +106,10 @@ public final class Transaction {
     }
   }
 
-  /** Sets the outcome unless there is one. */
+  /** Sets the outcome unless there is one. A commit is set again when its offsets are final. */
   void setOutcome(FinalOutcome decided) {
     synchronized (lock) {
-      if (outcome == null) {
+      if (outcome == null || (outcome instanceof Committed && decided instanceof Committed)) {
         outcome = decided;
         buffer = List.of();
         releaseMemory(reservedBytes);

@@ -47,6 +47,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   final DecisionSender decisions;
   final BrokerDestinations destinations;
   final ClosedKeyReporter closedKeys;
+  final PositionLocator positions;
 
   /** Flushes in call order, behind one that waits for metadata. */
   private final ArrayDeque<Flush> waitingFlushes = new ArrayDeque<>();
@@ -86,6 +87,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     offsetSender = new OffsetSender(loop, view, this);
     decisions = new DecisionSender(loop, view, writeSender);
     closedKeys = new ClosedKeyReporter(loop, view);
+    positions = new PositionLocator(loop, view);
   }
 
   void addFlush(Flush flush) {
@@ -106,7 +108,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     offsetSender.receiveResponse(response);
   }
 
-  void receiveStatus(CoordinatorMessage.TransactionStatus status) {
+  /** {@code horizonMillis} is that of a {@code StableCommit}; no other answer confirms offsets. */
+  void receiveStatus(CoordinatorMessage.TransactionStatus status, long horizonMillis) {
     Transaction transaction = decisions.getTransaction(status.transactionId());
     if (transaction == null) {
       return;
@@ -122,7 +125,11 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
         int groupId = GroupIds.getShardGroupId(shard);
         registry.reportShard(shard, view.getQuorumExpiryNanos(groupId), view.isDiskFull(groupId));
       }
-      applyDecision(transaction, decision);
+      if (decision.isCommitted() && !transaction.progress.hasFinalPositions(horizonMillis)) {
+        confirmPositions(transaction, decision);
+      } else {
+        applyDecision(transaction, decision);
+      }
     } else if (status.error() == ErrorCode.DISK_FULL && !transaction.progress.abortSent) {
       // A full shard still decides aborts. An earlier copy of the commit request may have won.
       decisions.sendAbort(transaction, AbortReason.WRITE_FAILED);
@@ -316,6 +323,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       progress.pendingWriteCount++;
       writeSender.addWrite(write, nowNanos);
     }
+    progress.startLogTimeMillis =
+        Math.min(progress.startLogTimeMillis, registry.getLogTimeMillis(transaction.id.shard()));
     progress.firstWriteNanos = Math.min(progress.firstWriteNanos, nowNanos);
     progress.commitRequested = flush.commit();
     if (flush.commit()) {
@@ -459,6 +468,14 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       }
     }
     futures.clear();
+  }
+
+  /** Meanwhile, a call that expires reports the commit without offsets. */
+  private void confirmPositions(Transaction transaction, Decision decision) {
+    finishTransaction(transaction);
+    positions.locatePositions(transaction, () -> applyDecision(transaction, decision));
+    transaction.setOutcome(
+        new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions()));
   }
 
   private void applyDecision(Transaction transaction, Decision decision) {

@@ -1,7 +1,6 @@
 package io.verdict.client;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.IntHashSet;
@@ -54,29 +53,46 @@ final class TransactionProgress {
   /** Whether the transaction has left the registry. */
   boolean finished;
 
-  private final List<@Nullable RecordPosition> positions = new ArrayList<>(4);
+  /** A log time that the shard had committed before the first write was sent. */
+  long startLogTimeMillis = Long.MAX_VALUE;
+
+  final List<Write> acknowledgedWrites = new ArrayList<>(4);
+
+  private int recordCount;
 
   /** Adds {@code count} records in send order, and returns the index of the first. */
   int addRecords(int count) {
-    int firstIndex = positions.size();
-    for (int index = 0; index < count; index++) {
-      positions.add(null);
-    }
-    return firstIndex;
+    recordCount += count;
+    return recordCount - count;
   }
 
   void setPositions(Write write, long baseOffset) {
-    for (int index = 0; index < write.recordIndexes.length; index++) {
-      long offset = baseOffset < 0 ? RecordPosition.UNKNOWN_OFFSET : baseOffset + index;
-      positions.set(
-          write.recordIndexes[index], new RecordPosition(write.topic, write.partition, offset));
+    write.baseOffset = baseOffset;
+    acknowledgedWrites.add(write);
+  }
+
+  /** Returns whether a commit with this horizon shows that every offset is known and final. */
+  boolean hasFinalPositions(long horizonMillis) {
+    for (Write write : acknowledgedWrites) {
+      if (write.baseOffset < 0 || startLogTimeMillis <= horizonMillis) {
+        return false;
+      }
     }
+    return true;
   }
 
   /** Requires that every write is acknowledged. */
-  @SuppressWarnings("NullAway") // Each acknowledgement has filled in its records.
   List<RecordPosition> getPositions() {
-    return Collections.unmodifiableList(positions);
+    RecordPosition[] positions = new RecordPosition[recordCount];
+    for (Write write : acknowledgedWrites) {
+      for (int index = 0; index < write.recordIndexes.length; index++) {
+        long offset =
+            write.baseOffset < 0 ? RecordPosition.UNKNOWN_OFFSET : write.baseOffset + index;
+        positions[write.recordIndexes[index]] =
+            new RecordPosition(write.topic, write.partition, offset);
+      }
+    }
+    return List.of(positions);
   }
 
   int[] getParticipantGroupIds() {

@@ -251,6 +251,10 @@ final class TransactionRegistry {
     logTimesMillis.set(shard, logTimeMillis);
   }
 
+  long getLogTimeMillis(int shard) {
+    return logTimesMillis.get(shard);
+  }
+
   void advanceLogTime(int shard, long logTimeMillis) {
     if (logTimeMillis > logTimesMillis.get(shard)) {
       logTimesMillis.set(shard, logTimeMillis);

@@ -15,6 +15,8 @@ final class Write {
 
   long sequence;
 
+  long baseOffset = RecordPosition.UNKNOWN_OFFSET;
+
   /** When the write was added, or its partition's route last changed. */
   long routeNanos;
 

@@ -267,7 +267,12 @@ final class ScriptedCluster implements ConnectionHandler {
       if (error == ErrorCode.NONE) {
         decisions.computeIfAbsent(commit.transactionId(), id -> decideCommit(commit));
       }
-      sendStatus(connection, commit.transactionId(), error);
+      if (error == ErrorCode.NONE && decisions.get(commit.transactionId()).isCommitted()) {
+        connection.send(
+            new CoordinatorMessage.StableCommit(commit.transactionId(), 1, LOG_TIME_MILLIS, 0));
+      } else {
+        sendStatus(connection, commit.transactionId(), error);
+      }
     } else if (message instanceof CoordinatorMessage.AbortTransaction abort) {
       if (error == ErrorCode.NONE) {
         decisions.putIfAbsent(abort.transactionId(), new Decision(abort.reason(), null, 1));

@@ -32,7 +32,8 @@ public sealed interface BrokerMessage extends Message {
    * NO_QUORUM, OVERLOADED and OUT_OF_ORDER_WRITE are retriable. A refused write does not consume
    * its sequence, so later ones are out of order until it is resent or abandoned.
    *
-   * @param baseOffset the offset of the first record; -1 for a duplicate whose offset is forgotten
+   * @param baseOffset the offset of the first record; -1 for a duplicate whose original cannot be
+   *     read. It changes if the transaction is deferred
    */
   @Tag(2)
   record WriteResponse(int groupId, long writeSequence, ErrorCode error, long baseOffset)
@@ -84,11 +85,32 @@ public sealed interface BrokerMessage extends Message {
   record WriteOffsetsResponse(long requestId, ErrorCode error, String detail)
       implements BrokerMessage {}
 
+  /**
+   * Asks where consumers find a write of a committed transaction, which may have been deferred.
+   *
+   * @param baseOffset the offset that its {@link WriteResponse} had, or -1
+   */
+  @Tag(40)
+  record LocateWrite(int groupId, TransactionId transactionId, long writeSequence, long baseOffset)
+      implements BrokerMessage {}
+
+  /** Answers {@link LocateWrite}. Without an error, {@code baseOffset} is final. */
+  @Tag(41)
+  record WriteLocation(int groupId, long writeSequence, ErrorCode error, long baseOffset)
+      implements BrokerMessage {}
+
   /** The offset of the next record to consume, and the previous record's leader epoch or -1. */
   record ConsumerOffset(
       String topic, int partition, long offset, int leaderEpoch, String metadata) {}
 
-  /** A transaction that holds a partition's last stable offset at or below its first offset. */
+  /**
+   * A transaction with records in a partition, which knows no outcome for it.
+   *
+   * @param firstOffset the limit of the partition's last stable offset, or {@link #DEFERRED}
+   */
   record OpenTransaction(
-      TransactionId transactionId, int groupId, long firstOffset, long ageMillis) {}
+      TransactionId transactionId, int groupId, long firstOffset, long ageMillis) {
+    /** The transaction has given up its offsets, and blocks no reader. */
+    public static final long DEFERRED = -1;
+  }
 }

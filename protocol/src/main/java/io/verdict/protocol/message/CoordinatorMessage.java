@@ -98,6 +98,23 @@ public sealed interface CoordinatorMessage extends Message {
       TransactionId transactionId, ErrorCode error, @Nullable Decision decision, long logTimeMillis)
       implements CoordinatorMessage {}
 
+  /**
+   * Replaces the {@link TransactionStatus} of a commit, for a producer of wire version 2, if no
+   * partition is known to have deferred the transaction.
+   *
+   * @param horizonMillis the acknowledged offsets are final if the producer knew a later log time
+   *     of the shard before its first write
+   */
+  @Tag(70)
+  record StableCommit(
+      TransactionId transactionId, long logIndex, long logTimeMillis, long horizonMillis)
+      implements CoordinatorMessage {
+    public TransactionStatus toStatus() {
+      return new TransactionStatus(
+          transactionId, ErrorCode.NONE, new Decision(null, null, logIndex), logTimeMillis);
+    }
+  }
+
   /** Tells a participant's leader an outcome: after the decision, or in answer to an inquiry. */
   @Tag(7)
   record PushOutcome(int groupId, TransactionId transactionId, boolean committed)

@@ -5,10 +5,12 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
+import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.EvidenceMessage.Evidence;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -61,7 +63,8 @@ public final class Broker {
     this.loop = loopContext.loop();
     this.host = host;
     ProducerRegistry producers = new ProducerRegistry(loopContext, config);
-    TransactionMonitor monitor = new TransactionMonitor(loopContext, config, producers);
+    TransactionMonitor monitor = new TransactionMonitor(loopContext, producers);
+    DeferralScheduler deferrals = new DeferralScheduler(loopContext, config);
     this.context =
         new BrokerContext(
             loop,
@@ -69,6 +72,7 @@ public final class Broker {
             config,
             producers,
             monitor,
+            deferrals,
             this::queueChange,
             leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);
@@ -81,6 +85,12 @@ public final class Broker {
     }
     MessageDispatcher dispatcher = loopContext.dispatcher();
     dispatcher.register(Write.class, this::handleWrite);
+    dispatcher.register(
+        LocateWrite.class,
+        (connection, request) ->
+            runAfterTakeover(
+                request.groupId(), () -> writeHandler.locateWrite(connection, request)));
+    dispatcher.register(Evidence.class, deferrals.evidenceReader::handleEvidence);
     dispatcher.register(ProducerPing.class, writeHandler::handlePing);
     dispatcher.register(ReadMarkers.class, new MarkerReader(this::getPartition)::readMarkers);
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));

@@ -5,9 +5,8 @@ import java.time.Duration;
 /**
  * Timeouts and limits of one event loop's broker.
  *
- * @param inquiryDelay how long a transaction stays open before its shard is asked about it
- * @param producerSilenceTimeout how long a native producer may be silent before its open
- *     transactions are resolved
+ * @param deferralDelayPercent scales the age at which a blocker is deferred; or {@link
+ *     #NO_DEFERRAL}
  * @param recoveredTransactionTimeout the timeout of a Kafka transaction from a version 1 snapshot,
  *     which stores none
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
@@ -19,11 +18,10 @@ import java.time.Duration;
  * @param maxOpenTransactions the limit of transactions without a marker, per partition
  * @param maxPendingWrites the limit of unacknowledged writes per partition
  * @param maxWaitingBytes the limit, per event loop, of the writes that wait for a producer check,
- *     and of those that wait for a takeover
+ *     of those that wait for a takeover, and of those that wait for deferred transactions
  */
 public record BrokerConfig(
-    Duration inquiryDelay,
-    Duration producerSilenceTimeout,
+    int deferralDelayPercent,
     Duration recoveredTransactionTimeout,
     Duration producerRecheckInterval,
     Duration idempotentProducerExpiration,
@@ -33,10 +31,11 @@ public record BrokerConfig(
     int maxPendingWrites,
     long maxWaitingBytes) {
 
+  public static final int NO_DEFERRAL = -1;
+
   public static final BrokerConfig DEFAULT =
       new BrokerConfig(
-          Duration.ofMillis(400),
-          Duration.ofSeconds(2),
+          100,
           Duration.ofSeconds(4),
           Duration.ofMinutes(5),
           Duration.ofDays(1),
@@ -45,4 +44,17 @@ public record BrokerConfig(
           100_000,
           50_000,
           32L << 20);
+
+  public BrokerConfig withDeferralDelayPercent(int percent) {
+    return new BrokerConfig(
+        percent,
+        recoveredTransactionTimeout,
+        producerRecheckInterval,
+        idempotentProducerExpiration,
+        retentionCheckInterval,
+        maxProducers,
+        maxOpenTransactions,
+        maxPendingWrites,
+        maxWaitingBytes);
+  }
 }

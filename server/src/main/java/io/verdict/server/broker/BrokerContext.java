@@ -11,6 +11,7 @@ record BrokerContext(
     BrokerConfig config,
     ProducerRegistry producers,
     TransactionMonitor monitor,
+    DeferralScheduler deferrals,
     Consumer<Partition> changeSink,
     Consumer<PartitionLeader> markerSink) {
   /** Returns whether every node is known to decode the entries and snapshots of {@code version}. */

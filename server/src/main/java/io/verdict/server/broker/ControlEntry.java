@@ -29,6 +29,13 @@ sealed interface ControlEntry {
   @Tag(3)
   record DropProducers(List<ProducerEpoch> producers) implements ControlEntry {}
 
+  /**
+   * Turns the offsets of open transactions into gaps, and those of their further writes. Their
+   * commit markers follow the {@link WriteKind#MOVED} copies of all their batches.
+   */
+  @Tag(4)
+  record DeferTransactions(List<TransactionId> transactionIds) implements ControlEntry {}
+
   static boolean isControlEntry(byte[] payload) {
     return payload[0] == PREFIX;
   }

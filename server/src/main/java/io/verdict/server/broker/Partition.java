@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import com.google.common.collect.Streams;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of a partition. It is confined to its event loop. */
@@ -46,6 +48,8 @@ public final class Partition {
    * would be appended again and found committed.
    */
   private long minCheckId;
+
+  private long producerDropCount;
 
   private Partition(BrokerContext context, Replica replica) {
     this.context = context;
@@ -124,17 +128,42 @@ public final class Partition {
     return replica;
   }
 
-  /** Returns the transactions without a known outcome, by first offset. */
+  /**
+   * Runs {@code query} once every deferred transaction that committed before now has its offsets.
+   * It receives false if that cannot be established.
+   */
+  public void runAfterDeferredCommits(Consumer<Boolean> query) {
+    PartitionLeader activeLeader = getLeader();
+    if (activeLeader == null || !activeLeader.deferrals.isHolding()) {
+      query.accept(activeLeader != null);
+      return;
+    }
+    activeLeader.deferrals.holdRequest(
+        null,
+        holdError -> {
+          if (holdError == ErrorCode.NONE) {
+            activeLeader.runAfterPendingWrites(error -> query.accept(error == ErrorCode.NONE));
+          } else {
+            query.accept(false);
+          }
+        });
+  }
+
+  /**
+   * Returns the transactions without a known outcome: by first offset, and then the deferred ones.
+   */
   public List<OpenTransaction> listOpenTransactions(int maxCount) {
     long nowNanos = context.loop().getMonotonicNanos();
-    return state.getOpenTransactions().stream()
+    return Streams.stream(state.getUndecidedTransactions())
         .limit(maxCount)
         .map(
             transaction ->
                 new OpenTransaction(
                     transaction.id,
                     getGroupId(),
-                    transaction.getFirstOffset(),
+                    transaction.hasOffsets()
+                        ? transaction.getFirstOffset()
+                        : OpenTransaction.DEFERRED,
                     TimeUnit.NANOSECONDS.toMillis(nowNanos - transaction.openNanos)))
         .toList();
   }
@@ -185,6 +214,10 @@ public final class Partition {
     return leader != null && leader.isActive() ? leader : null;
   }
 
+  long getProducerDropCount() {
+    return producerDropCount;
+  }
+
   long getMinCheckId() {
     return minCheckId;
   }
@@ -195,6 +228,9 @@ public final class Partition {
 
   /** Takes an outcome from the state log. It may be early, late or repeated. */
   void recordOutcome(TransactionId transactionId, boolean committed) {
+    if (committed && postponeCommit(transactionId)) {
+      return;
+    }
     long previousStableOffset = state.getLastStableOffset();
     PartitionTransaction transaction = state.recordOutcome(transactionId, committed);
     if (transaction == null) {
@@ -202,12 +238,33 @@ public final class Partition {
         context.monitor().recordEarlyAbort(transactionId);
       }
     } else if (leader != null) {
-      leader.queueMarker(transaction);
-      leader.reportOutcome(transaction);
+      leader.completeTransaction(transaction);
       if (transaction.getFirstOffset() == previousStableOffset) {
         notifyChange();
       }
     }
+  }
+
+  /**
+   * Only notes the commit, and returns true, if the transaction's offsets may still change. Only an
+   * active leader knows every entry that defers it.
+   */
+  private boolean postponeCommit(TransactionId transactionId) {
+    PartitionLeader activeLeader = getLeader();
+    if (activeLeader != null && !activeLeader.deferrals.isHolding()) {
+      return false;
+    }
+    PartitionTransaction transaction = state.findTransaction(transactionId);
+    if (transaction == null
+        || !transaction.isNative
+        || (activeLeader != null && !activeLeader.deferrals.isMoving(transaction))) {
+      return false;
+    }
+    transaction.isCommitKnown = true;
+    if (activeLeader != null) {
+      activeLeader.deferrals.scheduleAdvance();
+    }
+    return true;
   }
 
   void notifyChange() {
@@ -244,7 +301,10 @@ public final class Partition {
     if (writer == null || writer.getLeaderEpoch() != term) {
       return;
     }
-    writer.completeWrite(index, write);
+    writer.completeWrite(index, write, nowNanos);
+    if (!write.getKind().isTransactional()) {
+      writer.deferrals.recordCommittedBatch(write.getBaseOffset());
+    }
     if (opened == null) {
       if (write.getKind() == WriteKind.KEYED_TRANSACTIONAL) {
         writer.reportOutcome(state.findTransaction(write.getTransactionId()));
@@ -260,7 +320,10 @@ public final class Partition {
   private void applyControlEntry(ControlEntry entry) {
     state.applyControlEntry(entry, context.loop().getMonotonicNanos());
     if (entry instanceof ControlEntry.DropProducers) {
+      producerDropCount++;
       minCheckId = context.producers().getNextCheckId();
+    } else if (entry instanceof ControlEntry.DeferTransactions && leader != null) {
+      notifyChange();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import com.google.common.collect.ImmutableList;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
@@ -7,6 +8,7 @@ import io.verdict.server.raft.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionLeader {
   private static final int MAX_ITEMS_PER_CONTROL_ENTRY = 10_000;
 
+  final PartitionDeferrals deferrals;
+  final WriteLocator locator;
   private final BrokerContext context;
   private final Replica replica;
   private final Partition partition;
@@ -41,8 +45,9 @@ final class PartitionLeader {
 
   private long nextProducerSweepNanos;
 
-  /** A write, or a duplicate of one, that is acknowledged when {@code index} is applied. */
-  private record PendingWrite(long index, long baseOffset, WriteCallback callback) {}
+  /** A write, or a task without an offset, that is completed when {@code index} is applied. */
+  private record PendingWrite(
+      long index, long baseOffset, long appendNanos, WriteCallback callback) {}
 
   PartitionLeader(
       BrokerContext context, Replica replica, Partition partition, PartitionState state) {
@@ -54,6 +59,8 @@ final class PartitionLeader {
     this.startNanos = context.loop().getActiveNanos();
     this.nextOffset = state.getNextOffset();
     this.inheritedEndOffset = nextOffset;
+    this.deferrals = new PartitionDeferrals(context, partition, this, state);
+    this.locator = new WriteLocator(context, partition, this);
     // A random phase spreads the sweeps of partitions that gained their leaders together.
     long recheckNanos = context.config().producerRecheckInterval().toNanos();
     this.nextProducerSweepNanos =
@@ -63,8 +70,14 @@ final class PartitionLeader {
   /** Takes over the transactions that have no marker. */
   void inheritTransactions() {
     state.getDecidedTransactions().forEach(this::queueMarker);
-    for (PartitionTransaction transaction : state.getOpenTransactions()) {
-      context.monitor().watchTransaction(this, transaction, /* expectsPush= */ false);
+    deferrals.inheritDeferrals();
+    for (PartitionTransaction transaction :
+        ImmutableList.copyOf(state.getUndecidedTransactions())) {
+      if (transaction.isCommitKnown) {
+        partition.recordOutcome(transaction.id, /* committed= */ true);
+      } else {
+        context.monitor().watchTransaction(this, transaction, /* expectsPush= */ false);
+      }
     }
   }
 
@@ -107,12 +120,64 @@ final class PartitionLeader {
     return pending != null ? pending : state.sequences.getState(producerId);
   }
 
+  boolean hasPendingWrites(long producerId) {
+    return pendingSequences.containsKey(producerId);
+  }
+
+  /** Gives {@code task} NONE once the writes appended so far are applied, or else an error. */
+  void runAfterPendingWrites(Consumer<ErrorCode> task) {
+    if (nextOffset == state.getNextOffset()) {
+      task.accept(ErrorCode.NONE);
+    } else {
+      pendingWrites.add(
+          new PendingWrite(
+              lastWriteIndex,
+              WriteCallback.UNKNOWN_OFFSET,
+              0,
+              (error, unknownOffset) -> task.accept(error)));
+    }
+  }
+
+  /** Gives a deferred batch the next offsets. */
+  void appendCopy(WriteEntry original) {
+    lastWriteIndex = replica.appendEntry(original.encodeCopy(nextOffset, leaderEpoch));
+    nextOffset += original.getRecordCount();
+  }
+
   /**
    * Appends, acknowledges as a duplicate, or refuses a write of an admitted producer.
    *
    * @param previous the result of {@link #getSequenceState}
    */
   void handleWrite(WriteRequest request, @Nullable SequenceState previous) {
+    if (!deferrals.isHolding() || isNativeDuplicate(request, previous)) {
+      processWrite(request, previous);
+      return;
+    }
+    long dropCount = partition.getProducerDropCount();
+    deferrals.holdRequest(
+        request,
+        error -> {
+          SequenceState current = getSequenceState(request.getProducerId());
+          if (error != ErrorCode.NONE) {
+            request.refuse(error);
+          } else if (current == null && partition.getProducerDropCount() != dropCount) {
+            // The producer's sequence state may have been dropped since it was admitted.
+            request.refuse(ErrorCode.OVERLOADED);
+          } else {
+            processWrite(request, current);
+          }
+        });
+  }
+
+  private static boolean isNativeDuplicate(WriteRequest request, @Nullable SequenceState previous) {
+    return request.kind() == WriteKind.NATIVE
+        && previous != null
+        && previous.epoch() == request.transactionId().epoch()
+        && request.sequence() < previous.nextSequence();
+  }
+
+  private void processWrite(WriteRequest request, @Nullable SequenceState previous) {
     if (pendingWrites.size() >= context.config().maxPendingWrites()) {
       request.refuse(ErrorCode.OVERLOADED);
       return;
@@ -165,8 +230,8 @@ final class PartitionLeader {
 
   /** Answers once the producer's earlier writes, which include the original, are on a majority. */
   private void answerDuplicate(WriteRequest request, long sequence, SequenceState previous) {
-    WriteCallback onApplied =
-        (error, unknownOffset) -> {
+    Consumer<ErrorCode> onApplied =
+        error -> {
           if (error == ErrorCode.NONE) {
             DuplicateWrites.answerDuplicate(
                 partition.getWriteFinder(), request, sequence, previous);
@@ -174,10 +239,10 @@ final class PartitionLeader {
             request.refuse(error);
           }
         };
-    if (pendingSequences.containsKey(request.getProducerId())) {
-      pendingWrites.add(new PendingWrite(lastWriteIndex, WriteCallback.UNKNOWN_OFFSET, onApplied));
+    if (hasPendingWrites(request.getProducerId())) {
+      runAfterPendingWrites(onApplied);
     } else {
-      onApplied.onComplete(ErrorCode.NONE, WriteCallback.UNKNOWN_OFFSET);
+      onApplied.accept(ErrorCode.NONE);
     }
   }
 
@@ -192,7 +257,9 @@ final class PartitionLeader {
     nextOffset += recordCount;
     lastWriteIndex =
         replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
-    pendingWrites.add(new PendingWrite(lastWriteIndex, baseOffset, request.callback()));
+    pendingWrites.add(
+        new PendingWrite(
+            lastWriteIndex, baseOffset, context.loop().getMonotonicNanos(), request.callback()));
     if (request.kind().isSequenced()) {
       int epoch = request.transactionId().epoch();
       int sequenceCount = request.kind().getSequenceCount(recordCount);
@@ -217,13 +284,16 @@ final class PartitionLeader {
   }
 
   /** Acknowledges a write of this leader epoch that has been applied. */
-  void completeWrite(long index, WriteEntry write) {
+  void completeWrite(long index, WriteEntry write, long nowNanos) {
     SequenceState pending = pendingSequences.get(write.getProducerId());
     if (pending != null && pending.lastBaseOffset() == write.getBaseOffset()) {
       pendingSequences.remove(write.getProducerId());
     }
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().index() <= index) {
       PendingWrite completed = pendingWrites.removeFirst();
+      if (completed.baseOffset() != WriteCallback.UNKNOWN_OFFSET) {
+        context.deferrals().recordWrite(nowNanos - completed.appendNanos());
+      }
       completed.callback().onComplete(ErrorCode.NONE, completed.baseOffset());
     }
   }
@@ -240,7 +310,23 @@ final class PartitionLeader {
     }
   }
 
-  void queueMarker(PartitionTransaction transaction) {
+  /** Acts on the outcome that {@code transaction} has just been given. */
+  void completeTransaction(PartitionTransaction transaction) {
+    queueMarker(transaction);
+    reportOutcome(transaction);
+    locator.onOutcome(transaction.id);
+    deferrals.scheduleAdvance();
+    if (transaction.status == PartitionTransaction.Status.COMMITTED) {
+      deferrals.recordCommittedBatch(transaction.getLastOffset());
+      if (transaction.isNative) {
+        context
+            .deferrals()
+            .recordOpenTime(context.loop().getMonotonicNanos() - transaction.openNanos);
+      }
+    }
+  }
+
+  private void queueMarker(PartitionTransaction transaction) {
     if (unmarkedTransactions.isEmpty()) {
       context.markerSink().accept(this);
     }
@@ -300,6 +386,8 @@ final class PartitionLeader {
   /** Fails the pending writes with {@code error}. */
   void close(ErrorCode error) {
     isClosed = true;
+    deferrals.close(error);
+    locator.close(error);
     while (!pendingWrites.isEmpty()) {
       pendingWrites.removeFirst().callback().onComplete(error, WriteCallback.UNKNOWN_OFFSET);
     }

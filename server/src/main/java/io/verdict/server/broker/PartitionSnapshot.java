@@ -3,6 +3,7 @@ package io.verdict.server.broker;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.Arrays;
 import java.util.List;
 
 /** The stored form of {@link PartitionState}. The tag is the format version. */
@@ -37,7 +38,10 @@ sealed interface PartitionSnapshot {
     }
 
     long getFirstUnmarkedOffset() {
-      return transactions.isEmpty() ? nextOffset : transactions.get(0).baseOffsets()[0];
+      return transactions.stream()
+          .flatMapToLong(transaction -> Arrays.stream(transaction.baseOffsets()))
+          .min()
+          .orElse(nextOffset);
     }
 
     AbortedBatches decodeAbortedBatches() {
@@ -58,8 +62,9 @@ sealed interface PartitionSnapshot {
    *
    * @param timeoutMillis the remaining timeout that the log last stated, or {@link
    *     PartitionTransaction#UNKNOWN_TIMEOUT}
+   * @param deferredBatchCount how many of its last batches have given up their offsets
    */
-  record TransactionDetail(int timeoutMillis) {}
+  record TransactionDetail(int timeoutMillis, int deferredBatchCount) {}
 
   /** Returns the part that all formats share. */
   Version1 base();

@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import com.google.common.collect.Iterables;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
@@ -25,6 +26,10 @@ final class PartitionState {
 
   /** By first offset. The first one holds the last stable offset. */
   private final Map<TransactionId, PartitionTransaction> openTransactions = new LinkedHashMap<>();
+
+  /** Undecided transactions, none of whose batches has offsets. */
+  private final Map<TransactionId, PartitionTransaction> deferredTransactions =
+      new LinkedHashMap<>();
 
   /** Transactions with a known outcome whose marker has not been applied. */
   private final Map<TransactionId, PartitionTransaction> decidedTransactions =
@@ -69,7 +74,8 @@ final class PartitionState {
       if (decoded instanceof PartitionSnapshot.Version2 version2) {
         transaction.restoreDetail(version2.details().get(index), nowNanos);
       }
-      openTransactions.put(stored.id(), transaction);
+      (transaction.hasOffsets() ? openTransactions : deferredTransactions)
+          .put(stored.id(), transaction);
     }
   }
 
@@ -80,6 +86,7 @@ final class PartitionState {
 
   byte[] createSnapshot() {
     List<PartitionTransaction> transactions = new ArrayList<>(getOpenTransactions());
+    transactions.addAll(deferredTransactions.values());
     transactions.addAll(getDecidedTransactions());
     transactions.sort(Comparator.comparingLong(PartitionTransaction::getFirstOffset));
     PartitionSnapshot.Version1 base =
@@ -119,7 +126,12 @@ final class PartitionState {
     if (kind.isSequenced()) {
       advanceSequence(write, kind);
     }
-    PartitionTransaction opened = kind.isTransactional() ? addToTransaction(write, nowNanos) : null;
+    if (kind == WriteKind.MOVED) {
+      moveBatch(write, term, nowNanos);
+      return null;
+    }
+    PartitionTransaction opened =
+        kind.isTransactional() ? addToTransaction(write, term, nowNanos) : null;
     if (kind.isKeyed()) {
       keyedRecords.addWrite(write);
       applyStableKeyedWrites();
@@ -153,14 +165,15 @@ final class PartitionState {
             previous, epoch, sequence, sequenceCount, write.getBaseOffset()));
   }
 
-  private @Nullable PartitionTransaction addToTransaction(WriteEntry write, long nowNanos) {
+  private @Nullable PartitionTransaction addToTransaction(
+      WriteEntry write, long term, long nowNanos) {
     TransactionId id = write.getTransactionId();
     long baseOffset = write.getBaseOffset();
     PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       transaction.addBatch(baseOffset);
       transaction.sizeBytes += write.getBatchSize();
-      if (transaction.status == Status.ABORTED) {
+      if (transaction.status == Status.ABORTED || transaction.isDeferred()) {
         abortedBatches.addBatch(baseOffset);
       }
       return null;
@@ -170,8 +183,54 @@ final class PartitionState {
     transaction = new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos);
     transaction.applyTimeout(write.getTimeoutMillis(), nowNanos);
     transaction.sizeBytes = write.getBatchSize();
-    openTransactions.put(id, transaction);
+    placeTransaction(transaction, write, term, nowNanos);
     return transaction;
+  }
+
+  private void placeTransaction(
+      PartitionTransaction transaction, WriteEntry firstWrite, long term, long nowNanos) {
+    transaction.placementEpoch = term;
+    transaction.placementNanos = nowNanos;
+    transaction.firstSequence = firstWrite.getSequence();
+    openTransactions.put(transaction.id, transaction);
+  }
+
+  private void deferTransaction(TransactionId id) {
+    PartitionTransaction transaction = findTransaction(id);
+    if (transaction == null || transaction.status == Status.COMMITTED) {
+      throw new InvariantViolation("Deferral of " + id + ", which readers may have received");
+    }
+    enableSnapshotVersion2();
+    hideBatches(transaction);
+    transaction.deferBatches();
+    if (openTransactions.remove(id) != null) {
+      deferredTransactions.put(id, transaction);
+    }
+  }
+
+  private void moveBatch(WriteEntry copy, long term, long nowNanos) {
+    TransactionId id = copy.getTransactionId();
+    PartitionTransaction transaction = findTransaction(id);
+    if (transaction == null || !transaction.isDeferred()) {
+      throw new InvariantViolation("Moved batch of " + id + ", which has no deferred batch");
+    }
+    transaction.moveBatch(copy.getBaseOffset());
+    if (transaction.status == Status.ABORTED) {
+      abortedBatches.addBatch(copy.getBaseOffset());
+    } else if (deferredTransactions.remove(id) != null) {
+      placeTransaction(transaction, copy, term, nowNanos);
+    }
+  }
+
+  private void hideBatches(PartitionTransaction transaction) {
+    for (long baseOffset : transaction.getBaseOffsets()) {
+      abortedBatches.addBatch(baseOffset);
+    }
+  }
+
+  private @Nullable PartitionTransaction removeUndecided(TransactionId id) {
+    PartitionTransaction transaction = openTransactions.remove(id);
+    return transaction != null ? transaction : deferredTransactions.remove(id);
   }
 
   /**
@@ -180,7 +239,7 @@ final class PartitionState {
    * @return the transaction if it was open, otherwise null
    */
   @Nullable PartitionTransaction recordOutcome(TransactionId id, boolean committed) {
-    PartitionTransaction transaction = openTransactions.remove(id);
+    PartitionTransaction transaction = removeUndecided(id);
     if (transaction != null) {
       setOutcome(transaction, committed);
       decidedTransactions.put(id, transaction);
@@ -199,13 +258,15 @@ final class PartitionState {
       }
     } else if (entry instanceof ControlEntry.DropProducers drop) {
       drop.producers().forEach(this::dropProducer);
+    } else if (entry instanceof ControlEntry.DeferTransactions deferral) {
+      deferral.transactionIds().forEach(this::deferTransaction);
     }
   }
 
   private void applyMarker(TransactionId id, boolean committed) {
     PartitionTransaction transaction = decidedTransactions.remove(id);
     if (transaction == null) {
-      transaction = openTransactions.remove(id);
+      transaction = removeUndecided(id);
     }
     if (transaction != null) {
       setOutcome(transaction, committed);
@@ -219,11 +280,13 @@ final class PartitionState {
     }
     InvariantViolation.check(
         transaction.status == Status.OPEN, "Outcome of %s changed to %s", transaction.id, status);
+    InvariantViolation.check(
+        !committed || !transaction.isDeferred(),
+        "Commit of %s, which lacks offsets",
+        transaction.id);
     transaction.status = status;
     if (!committed) {
-      for (long baseOffset : transaction.getBaseOffsets()) {
-        abortedBatches.addBatch(baseOffset);
-      }
+      hideBatches(transaction);
     }
     applyStableKeyedWrites();
   }
@@ -244,11 +307,23 @@ final class PartitionState {
   /** Returns a transaction that has no marker yet, or null. */
   @Nullable PartitionTransaction findTransaction(TransactionId id) {
     PartitionTransaction transaction = openTransactions.get(id);
+    if (transaction == null && !deferredTransactions.isEmpty()) {
+      transaction = deferredTransactions.get(id);
+    }
     return transaction != null ? transaction : decidedTransactions.get(id);
   }
 
   boolean isOpen(TransactionId id) {
     return openTransactions.containsKey(id);
+  }
+
+  /** Returns the open transactions, and then the deferred ones. */
+  Iterable<PartitionTransaction> getUndecidedTransactions() {
+    return Iterables.concat(openTransactions.values(), deferredTransactions.values());
+  }
+
+  int getDeferredTransactionCount() {
+    return deferredTransactions.size();
   }
 
   Collection<PartitionTransaction> getOpenTransactions() {
@@ -260,7 +335,7 @@ final class PartitionState {
   }
 
   int getUnmarkedTransactionCount() {
-    return openTransactions.size() + decidedTransactions.size();
+    return openTransactions.size() + deferredTransactions.size() + decidedTransactions.size();
   }
 
   long getNextOffset() {
@@ -279,9 +354,10 @@ final class PartitionState {
 
   /** Returns the first offset of a transaction without a marker, or else the next offset. */
   long getFirstUnmarkedOffset() {
-    long offset = getLastStableOffset();
-    for (PartitionTransaction transaction : decidedTransactions.values()) {
-      offset = Math.min(offset, transaction.getFirstOffset());
+    long offset = nextOffset;
+    for (PartitionTransaction transaction :
+        Iterables.concat(getUndecidedTransactions(), getDecidedTransactions())) {
+      offset = Math.min(offset, transaction.getRetainedOffset());
     }
     return offset;
   }

@@ -22,11 +22,26 @@ final class PartitionTransaction {
   /** The size of the batches applied since then. */
   long sizeBytes;
 
+  /** Whether it has committed. Its status stays OPEN while its offsets may still change. */
+  boolean isCommitKnown;
+
+  /** The leader epoch in which the first batch got its offsets, or -1 if that is unknown. */
+  long placementEpoch = -1;
+
+  /** When this replica applied that entry. */
+  long placementNanos;
+
+  /** The write sequence of that batch. */
+  long firstSequence;
+
   /** The remaining timeout that the log last stated. */
   private int loggedTimeoutMillis = UNKNOWN_TIMEOUT;
 
   private long[] baseOffsets;
   private int batchCount;
+
+  /** The batches from this index on are deferred: their base offsets only locate their bytes. */
+  private int placedCount;
 
   /** What this replica knows about the outcome. */
   enum Status {
@@ -40,11 +55,54 @@ final class PartitionTransaction {
     this.isNative = isNative;
     this.baseOffsets = baseOffsets;
     this.batchCount = baseOffsets.length;
+    this.placedCount = batchCount;
     this.openNanos = openNanos;
+  }
+
+  boolean isOpen() {
+    return status == Status.OPEN;
+  }
+
+  boolean isDeferred() {
+    return placedCount < batchCount;
+  }
+
+  /**
+   * Returns whether any batch has offsets, so that the transaction blocks readers while it is open.
+   */
+  boolean hasOffsets() {
+    return placedCount > 0;
+  }
+
+  int getBatchCount() {
+    return batchCount;
+  }
+
+  /** Returns the lowest offset whose entry is still needed. */
+  long getRetainedOffset() {
+    return baseOffsets[isDeferred() ? placedCount : 0];
+  }
+
+  long[] getDeferredOffsets() {
+    return Arrays.copyOfRange(baseOffsets, placedCount, batchCount);
+  }
+
+  void deferBatches() {
+    placedCount = 0;
+  }
+
+  /** Gives the first deferred batch its new offsets. */
+  void moveBatch(long baseOffset) {
+    baseOffsets[placedCount++] = baseOffset;
   }
 
   long getFirstOffset() {
     return baseOffsets[0];
+  }
+
+  /** Returns the base offset of the last batch. */
+  long getLastOffset() {
+    return baseOffsets[batchCount - 1];
   }
 
   long[] getBaseOffsets() {
@@ -54,6 +112,9 @@ final class PartitionTransaction {
   void addBatch(long baseOffset) {
     if (batchCount == baseOffsets.length) {
       baseOffsets = Arrays.copyOf(baseOffsets, batchCount * 2);
+    }
+    if (!isDeferred()) {
+      placedCount++;
     }
     baseOffsets[batchCount++] = baseOffset;
   }
@@ -77,10 +138,11 @@ final class PartitionTransaction {
   }
 
   PartitionSnapshot.TransactionDetail toStoredDetail() {
-    return new PartitionSnapshot.TransactionDetail(loggedTimeoutMillis);
+    return new PartitionSnapshot.TransactionDetail(loggedTimeoutMillis, batchCount - placedCount);
   }
 
   void restoreDetail(PartitionSnapshot.TransactionDetail detail, long nowNanos) {
+    placedCount = batchCount - detail.deferredBatchCount();
     if (detail.timeoutMillis() != UNKNOWN_TIMEOUT) {
       applyTimeout(detail.timeoutMillis(), nowNanos);
     }

@@ -7,6 +7,8 @@ import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
@@ -15,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * which each producer was last seen.
  */
 final class ProducerRegistry {
-  private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final int WAITER_OVERHEAD_BYTES = 200;
   private static final long NO_CHECK = -1;
 
@@ -33,7 +33,7 @@ final class ProducerRegistry {
   private final ClusterView cluster;
   private final BrokerConfig config;
   private final long recheckNanos;
-  private final long silenceTimeoutNanos;
+
   private final Map<ProducerEpoch, Producer> producers = new HashMap<>();
   private final Map<ProducerEpoch, Check> checks = new LinkedHashMap<>();
   private long nextCheckId;
@@ -68,7 +68,6 @@ final class ProducerRegistry {
     this.cluster = context.cluster();
     this.config = config;
     this.recheckNanos = config.producerRecheckInterval().toNanos();
-    this.silenceTimeoutNanos = config.producerSilenceTimeout().toNanos();
   }
 
   /** Returns a value that separates the checks started so far from all later ones. */
@@ -144,7 +143,15 @@ final class ProducerRegistry {
       }
       lastSeenNanos = connection.getLastReceiveNanos();
     }
-    return loop.getActiveNanos() - lastSeenNanos >= silenceTimeoutNanos;
+    return loop.getActiveNanos() - lastSeenNanos >= getTiming().getProducerSilenceNanos();
+  }
+
+  /** Returns whether a native producer asks for the final offsets of a deferred transaction. */
+  boolean canLocateWrites(ProducerEpoch key) {
+    Producer producer = producers.get(key);
+    return producer != null
+        && producer.connection != null
+        && producer.connection.getPeer().wireVersion() >= Versions.V2;
   }
 
   void handleStatus(ProducerStatus status) {
@@ -180,9 +187,9 @@ final class ProducerRegistry {
     if (!checks.isEmpty()) {
       for (ProducerEpoch key : List.copyOf(checks.keySet())) {
         Check check = Objects.requireNonNull(checks.get(key));
-        if (nowNanos - check.startNanos >= CHECK_TIMEOUT_NANOS) {
+        if (nowNanos - check.startNanos >= getTiming().getProducerCheckTimeoutNanos()) {
           finishCheck(key, check, ErrorCode.NO_QUORUM);
-        } else if (nowNanos - check.sendNanos >= RESEND_NANOS) {
+        } else if (nowNanos - check.sendNanos >= getTiming().getProducerCheckIntervalNanos()) {
           sendCheck(key, check);
         }
       }
@@ -217,6 +224,10 @@ final class ProducerRegistry {
     checks.remove(key);
     waitingBytes -= check.waitingBytes;
     check.waiters.forEach(waiter -> waiter.accept(result));
+  }
+
+  private TransactionTiming getTiming() {
+    return new TransactionTiming(cluster.getTiming());
   }
 
   private int getHomeGroupId(ProducerEpoch key) {

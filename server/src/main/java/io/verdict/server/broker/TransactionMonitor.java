@@ -4,6 +4,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Most have ended before their first check, which then costs one field read.
  */
 final class TransactionMonitor {
-  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long TIMEOUT_REPLICATION_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_EARLY_ABORTS = 4096;
 
@@ -32,7 +32,7 @@ final class TransactionMonitor {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ProducerRegistry producers;
-  private final long inquiryDelayNanos;
+
   private final ArrayDeque<Watch> watches = new ArrayDeque<>();
 
   /** Recent aborts that arrived before their write was applied. They only save an inquiry. */
@@ -58,11 +58,10 @@ final class TransactionMonitor {
     }
   }
 
-  TransactionMonitor(LoopContext context, BrokerConfig config, ProducerRegistry producers) {
+  TransactionMonitor(LoopContext context, ProducerRegistry producers) {
     this.loop = context.loop();
     this.cluster = context.cluster();
     this.producers = producers;
-    this.inquiryDelayNanos = config.inquiryDelay().toNanos();
   }
 
   /**
@@ -74,8 +73,9 @@ final class TransactionMonitor {
       PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
     long nowNanos = loop.getMonotonicNanos();
     Watch watch = new Watch(leader, transaction);
-    watch.checkNanos = nowNanos + CHECK_INTERVAL_NANOS;
-    watch.inquiryNanos = nowNanos + inquiryDelayNanos;
+    TransactionTiming timing = getTiming();
+    watch.checkNanos = nowNanos + timing.getCheckIntervalNanos();
+    watch.inquiryNanos = nowNanos + timing.getInquiryDelayNanos();
     watch.timeoutReplicationNanos = transaction.openNanos + TIMEOUT_REPLICATION_NANOS;
     watches.add(watch);
     if (!expectsPush) {
@@ -109,7 +109,7 @@ final class TransactionMonitor {
       Watch watch = watches.removeFirst();
       if (watch.isActive()) {
         checkTransaction(watch, nowNanos);
-        watch.checkNanos = nowNanos + CHECK_INTERVAL_NANOS;
+        watch.checkNanos = nowNanos + getTiming().getCheckIntervalNanos();
         watches.add(watch);
       }
     }
@@ -148,12 +148,21 @@ final class TransactionMonitor {
 
   private void sendInquiry(Watch watch, long nowNanos) {
     int shardGroupId = getShardGroupId(watch);
-    watch.inquiryNanos = nowNanos + RESEND_NANOS;
-    boolean isSent =
-        cluster.sendToResolver(
-            shardGroupId,
-            new InquireOutcome(watch.leader.getGroupId(), watch.transaction.id, watch.abortReason));
+    watch.inquiryNanos = nowNanos + getTiming().getInquiryIntervalNanos();
+    boolean isSent = inquireOutcome(watch.leader, watch.transaction.id, watch.abortReason);
     watch.inquiryCount = isSent && cluster.hasQuorum(shardGroupId) ? watch.inquiryCount + 1 : 0;
+  }
+
+  /** Sends one inquiry. Returns false if it was certainly not sent. */
+  boolean inquireOutcome(
+      PartitionLeader leader, TransactionId id, @Nullable AbortReason abortReason) {
+    return cluster.sendToResolver(
+        GroupIds.getShardGroupId(id.shard()),
+        new InquireOutcome(leader.getGroupId(), id, abortReason));
+  }
+
+  private TransactionTiming getTiming() {
+    return new TransactionTiming(cluster.getTiming());
   }
 
   private static int getShardGroupId(Watch watch) {

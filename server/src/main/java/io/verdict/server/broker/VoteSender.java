@@ -127,7 +127,7 @@ final class VoteSender implements ClusterView.Listener {
   }
 
   /** The connection of one voting write. It turns an acknowledgement into a vote. */
-  private record VotingConnection(
+  record VotingConnection(
       VoteSender votes, RemoteClient producer, TransactionId transactionId, CommitPart part)
       implements Connection {
     @Override

@@ -51,6 +51,16 @@ final class WriteEntry {
         .array();
   }
 
+  /** Returns the entry that moves this write to {@code baseOffset}. */
+  @SuppressWarnings("EnumOrdinal")
+  byte[] encodeCopy(long baseOffset, int leaderEpoch) {
+    return ByteBuffer.wrap(payload.array().clone())
+        .put(0, (byte) WriteKind.MOVED.ordinal())
+        .putLong(BATCH + RecordBatches.BASE_OFFSET, baseOffset)
+        .putInt(BATCH + RecordBatches.LEADER_EPOCH, leaderEpoch)
+        .array();
+  }
+
   byte[] getPayload() {
     return payload.array();
   }

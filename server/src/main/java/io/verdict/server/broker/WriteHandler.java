@@ -2,8 +2,10 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -159,12 +161,27 @@ public final class WriteHandler {
             write.lowestPendingSequence(),
             write.timeoutMillis(),
             batch,
-            callback);
+            callback,
+            connection instanceof VoteSender.VotingConnection);
     if (RecordBatches.isTransactional(batch)
         || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
       submitTransactionalWrite(groupId, request, connection.getPeer().principal(), connection);
+    }
+  }
+
+  void locateWrite(Connection connection, LocateWrite request) {
+    int groupId = request.groupId();
+    WriteCallback callback =
+        (error, baseOffset) ->
+            connection.send(new WriteLocation(groupId, request.writeSequence(), error, baseOffset));
+    Partition partition = partitions.get(groupId);
+    PartitionLeader leader = partition == null ? null : partition.getLeader();
+    if (leader == null) {
+      callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
+    } else {
+      leader.locator.locateWrite(request, callback);
     }
   }
 

@@ -13,10 +13,15 @@ enum WriteKind {
   /** From this node, for {@link KeyedRecords}. */
   KEYED,
   /** From this node, for {@link KeyedRecords}, as part of a transaction. */
-  KEYED_TRANSACTIONAL;
+  KEYED_TRANSACTIONAL,
+  /** A copy that gives new offsets to the first deferred batch of its native transaction. */
+  MOVED;
 
   boolean isTransactional() {
-    return this == NATIVE || this == KAFKA_TRANSACTIONAL || this == KEYED_TRANSACTIONAL;
+    return this == NATIVE
+        || this == MOVED
+        || this == KAFKA_TRANSACTIONAL
+        || this == KEYED_TRANSACTIONAL;
   }
 
   boolean isSequenced() {

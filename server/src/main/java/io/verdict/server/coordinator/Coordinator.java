@@ -32,6 +32,9 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
+import io.verdict.protocol.message.EvidenceMessage.DeferralMarks;
+import io.verdict.protocol.message.EvidenceMessage.MarkHorizon;
+import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -108,6 +111,7 @@ public final class Coordinator {
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());
+    registerEvidenceHandlers(context.dispatcher());
     context.cluster().addListener(new ClusterListener(context.cluster()));
     context.loop().scheduleRepeating(TICK_INTERVAL_NANOS, () -> ownedShards.forEach(Shard::onTick));
   }
@@ -328,6 +332,29 @@ public final class Coordinator {
         (connection, message) ->
             runIfLeader(
                 message.homeShard(), leader -> leader.evictor().handleIdleProducers(message)));
+  }
+
+  private void registerEvidenceHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        ReadEvidence.class,
+        (connection, message) ->
+            runOnShard(message.shard(), shard -> shard.readEvidence(connection, message)));
+    dispatcher.register(
+        DeferralMarks.class,
+        (connection, message) ->
+            runOnShard(
+                message.shard(), shard -> shard.deferralMarker.handleMarks(connection, message)));
+    dispatcher.register(
+        MarkHorizon.class,
+        (connection, message) ->
+            runOnShard(message.shard(), shard -> shard.deferralMarker.handleHorizon(message)));
+  }
+
+  private void runOnShard(int shardNumber, Consumer<Shard> handler) {
+    Shard shard = getShard(shardNumber);
+    if (shard != null) {
+      handler.accept(shard);
+    }
   }
 
   private void routeToLeader(

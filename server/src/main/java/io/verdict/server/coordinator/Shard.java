@@ -3,6 +3,8 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** This node's replica of one shard of the state log. */
 final class Shard implements StateMachine {
 
+  final DeferralMarker deferralMarker;
+  private final EvidenceServer evidenceServer;
   private final LoopContext context;
   private final Replica replica;
   private final ShardStore store;
@@ -49,6 +53,8 @@ final class Shard implements StateMachine {
     this.config = config;
     this.state =
         new ShardState(GroupIds.getShard(replica.getGroupId()), shardCount, store, new byte[0]);
+    this.deferralMarker = new DeferralMarker(context.identity().nodeId(), replica, () -> state);
+    this.evidenceServer = new EvidenceServer(replica, deferralMarker);
   }
 
   Replica getReplica() {
@@ -86,7 +92,12 @@ final class Shard implements StateMachine {
     }
   }
 
+  void readEvidence(Connection connection, ReadEvidence request) {
+    evidenceServer.readEvidence(connection, request, state);
+  }
+
   void onTick() {
+    deferralMarker.onTick();
     store.setLogBaseIndex(replica.getLog().getBaseIndex());
     store.submitBatchIfIdle();
     if (leader != null) {
@@ -163,17 +174,30 @@ final class Shard implements StateMachine {
   public void restoreSnapshot(long index, byte[] snapshot) {
     onLeadershipLost();
     state = new ShardState(state.getShard(), state.getShardCount(), store, snapshot);
+    // The snapshot may include changes of membership.
+    deferralMarker.raiseHorizon();
+  }
+
+  @Override
+  public void onMembershipCommitted() {
+    deferralMarker.raiseHorizon();
+  }
+
+  @Override
+  public void onLeaderConnection(Connection connection) {
+    deferralMarker.onLeaderConnection(connection);
   }
 
   @Override
   public void onLeadershipGained() {
     onLeadershipLost();
+    deferralMarker.onLeadershipGained();
     if (restorePoint != null
         && !restorePoint.isDeclared(replica.getGroupId(), state.getTimeline())) {
       declarationIndex = replica.appendEntry(createLossCommand(getLogTimeMillis()));
       return;
     }
-    leader = ShardLeader.startTerm(context, replica, state, store, brokers, config);
+    leader = ShardLeader.startTerm(context, replica, state, store, brokers, deferralMarker, config);
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);
   }

@@ -20,13 +20,14 @@ record ShardLeader(
       ShardState state,
       ShardStore store,
       BrokerLinks brokers,
+      DeferralMarker deferralMarker,
       CoordinatorConfig config) {
     brokers.openConnections();
     LeaderLog log = new LeaderLog(replica, context, config, state);
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     TransactionManager transactions =
-        new TransactionManager(state, store, log, keys, brokers, context, config);
+        new TransactionManager(state, store, log, keys, brokers, deferralMarker, context, config);
     EpochEvictor evictor = new EpochEvictor(state, log, context.cluster(), context.loop(), config);
     return new ShardLeader(
         log,

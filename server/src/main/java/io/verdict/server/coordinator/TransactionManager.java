@@ -42,6 +42,7 @@ final class TransactionManager {
   private final LeaderLog log;
   private final KeyManager keys;
   private final BrokerLinks brokers;
+  private final DeferralMarker deferralMarker;
   private final CommitQueue commitQueue;
 
   private final Authorizer authorizer;
@@ -97,6 +98,7 @@ final class TransactionManager {
       LeaderLog log,
       KeyManager keys,
       BrokerLinks brokers,
+      DeferralMarker deferralMarker,
       LoopContext context,
       CoordinatorConfig config) {
     this.state = state;
@@ -104,6 +106,7 @@ final class TransactionManager {
     this.log = log;
     this.keys = keys;
     this.brokers = brokers;
+    this.deferralMarker = deferralMarker;
     this.commitQueue =
         new CommitQueue(
             context.loop(),
@@ -420,7 +423,9 @@ final class TransactionManager {
     } else {
       metrics.aborts().incrementCount(abortReason);
     }
-    pending.request.requester().sendDecision(id, decision, state.getLogTimeMillis());
+    if (!deferralMarker.sendStableCommit(pending.request, decision)) {
+      pending.request.requester().sendDecision(id, decision, state.getLogTimeMillis());
+    }
     if (pending.laterRequesters != null) {
       sendDecision(pending.laterRequesters, id, decision);
     }
@@ -464,7 +469,7 @@ final class TransactionManager {
   private void sendDecision(TransactionRequest request, Decision decision) {
     if (request.requester().isClient() && state.getTimeline().isPresumedByLoss(decision)) {
       sendUndecided(request, ErrorCode.UNKNOWN_PRODUCER);
-    } else {
+    } else if (!deferralMarker.sendStableCommit(request, decision)) {
       request.sendDecision(decision, store, state.getLogTimeMillis());
     }
     pushOutcome(request.id(), decision, request.participantGroupIds());

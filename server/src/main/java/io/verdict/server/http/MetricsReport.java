@@ -26,6 +26,7 @@ import io.verdict.server.health.Problem;
 import io.verdict.server.http.HealthMonitor.ProblemKey;
 import io.verdict.server.raft.RaftHost;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
+import io.verdict.server.runtime.DeferralEvent;
 import io.verdict.server.runtime.LoopMetrics;
 import io.verdict.server.wal.NodeStorage;
 import io.verdict.server.wal.StorageMetrics;
@@ -174,6 +175,12 @@ final class MetricsReport {
         "error",
         errors,
         error -> sumValues(loops, loop -> loop.writeResults().getCount(error)));
+    addCounters(
+        "deferral_events",
+        "Steps taken so that readers pass a slow transaction.",
+        "event",
+        List.of(DeferralEvent.values()),
+        event -> sumValues(loops, loop -> loop.deferralEvents().getCount(event)));
   }
 
   private void addReplicationMetrics(List<LoopSample> loops, ClusterSample cluster) {

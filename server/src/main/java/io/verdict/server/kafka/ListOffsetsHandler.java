@@ -98,7 +98,13 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
         .getReplica()
         .confirmLeadership(
             isConfirmed ->
-                findOffset(isConfirmed ? partition : null, query, isReadCommitted, callback));
+                partition.runAfterDeferredCommits(
+                    isComplete ->
+                        findOffset(
+                            isConfirmed && isComplete ? partition : null,
+                            query,
+                            isReadCommitted,
+                            callback)));
   }
 
   private static void findOffset(

@@ -47,7 +47,13 @@ public record ComponentConfigs(
             coordinator.maxPendingRequests(),
             settings.getLong(
                 Setting.STATE_LOG_RETENTION_BYTES, MIN_LOG_RETENTION_BYTES, Long.MAX_VALUE)),
-        DEFAULT.broker());
+        DEFAULT
+            .broker()
+            .withDeferralDelayPercent(
+                settings.getInteger(
+                    Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT,
+                    BrokerConfig.NO_DEFERRAL,
+                    100_000)));
   }
 
   private static Duration getKeyDuration(Settings settings, Setting setting) {

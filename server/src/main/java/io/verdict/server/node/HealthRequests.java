@@ -66,6 +66,7 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
         servedCount++;
         partition.listOpenTransactions(1).stream()
             .filter(oldest -> oldest.ageMillis() >= MIN_BLOCKER_AGE_MILLIS)
+            .filter(oldest -> oldest.firstOffset() != OpenTransaction.DEFERRED)
             .forEach(blockers::add);
       }
     }

@@ -70,6 +70,9 @@ public enum Setting {
   TRANSACTION_MAX_TIMEOUT_MS(
       "900000",
       "The largest `transaction.timeout.ms` of a stock Kafka producer, up to 7 days. Use one value on all brokers. Flink's default needs `3600000`."),
+  TRANSACTION_DEFERRAL_DELAY_PERCENT(
+      "100",
+      "Scales the age at which a slow native transaction [lets readers pass](architecture.md#slow-transactions). -1 turns that off."),
   FAULT_INJECTION_ENABLE(
       "false", "Lets clients inject faults, including the loss of all data. For tests only."),
   STATE_LOG_RETENTION_BYTES(

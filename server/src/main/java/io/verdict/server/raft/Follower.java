@@ -41,8 +41,12 @@ final class Follower {
     if (append.sequence() <= sequence) {
       return; // It was overtaken by an append on a newer connection.
     }
+    boolean isFirstAppend = sequence == 0;
     sequence = append.sequence();
-    connection = source;
+    if (isFirstAppend || !source.equals(connection)) {
+      connection = source;
+      log.getStateMachine().onLeaderConnection(source);
+    }
     long previousIndex = append.previousIndex();
     if (!log.containsEntry(previousIndex, append.previousTerm())) {
       if (append.startsAtBase()) {

@@ -2,6 +2,7 @@ package io.verdict.server.raft;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.log.ReplicaId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,12 @@ record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
   int getRank(int nodeId, int groupId) {
     int voterIndex = findVoterIndex(nodeId);
     return voterIndex < 0 ? voters.size() : Math.floorMod(voterIndex - groupId, voters.size());
+  }
+
+  List<ReplicaId> getReplicaIds() {
+    return voters.stream()
+        .map(voter -> new ReplicaId(voter.nodeId(), voter.directoryId()))
+        .toList();
   }
 
   int[] getNodeIds() {

@@ -536,9 +536,17 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public List<ReplicaId> getVoters() {
-    return getReplicaLog().getCommittedMembership().voters().stream()
-        .map(voter -> new ReplicaId(voter.nodeId(), voter.directoryId()))
-        .toList();
+    return getReplicaLog().getCommittedMembership().getReplicaIds();
+  }
+
+  @Override
+  public List<ReplicaId> getLatestVotersIfVoter() {
+    return getReplicaLog().getLatestVotersWith(getMember());
+  }
+
+  @Override
+  public long getSyncedIndex() {
+    return getReplicaLog().getSyncedIndex();
   }
 
   @Override

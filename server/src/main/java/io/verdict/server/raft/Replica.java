@@ -44,6 +44,8 @@ public interface Replica {
 
   long getAppliedIndex();
 
+  long getSyncedIndex();
+
   /**
    * Reports true once a majority has confirmed, after this call, that this replica still leads, and
    * everything committed before the call is applied. Reports false if leadership, or contact with a
@@ -69,6 +71,9 @@ public interface Replica {
 
   /** Returns the voters of the latest committed membership. */
   List<ReplicaId> getVoters();
+
+  /** Returns the voters of the latest membership in the log, or none unless this replica is one. */
+  List<ReplicaId> getLatestVotersIfVoter();
 
   /** Returns how many committed entries the leader knows {@code nodeId} to lack, or -1. */
   long getReplicaLag(int nodeId);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.log.ReplicaId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -120,6 +121,12 @@ final class ReplicaLog {
       overridingMembership = membership;
     }
     return !lostVoters.isEmpty();
+  }
+
+  List<ReplicaId> getLatestVotersWith(Member member) {
+    return membership.voters().contains(member) && !isMembershipOverridden()
+        ? membership.getReplicaIds()
+        : List.of();
   }
 
   boolean isMembershipOverridden() {
@@ -251,6 +258,7 @@ final class ReplicaLog {
         stateMachine.applyEntry(entryIndex, entry.term(), entry.payload());
       } else if (entry.type() == LogEntry.Type.MEMBERSHIP) {
         committedMembership = Membership.decode(entry.payload());
+        stateMachine.onMembershipCommitted();
       }
       if (!replica.isClosed()) {
         storage.markApplied(

@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.net.Connection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,14 @@ public interface StateMachine {
 
   /** Called when it stops leading. Entries that it appended may still commit. */
   default void onLeadershipLost() {}
+
+  /**
+   * Called on a follower before it acknowledges on {@code connection}, which replaces any other.
+   */
+  default void onLeaderConnection(Connection connection) {}
+
+  /** Called when a membership is applied, in its order among the commands. */
+  default void onMembershipCommitted() {}
 
   /**
    * Returns a command that marks that committed entries may have been lost, or null. It precedes

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
  * @param unknownCalls those of them without a final outcome
  * @param decisionRefusals the errors that shard leaders gave to commit, abort and status requests
  * @param writeResults the answers to partition writes; NONE is an acknowledgement
+ * @param deferralEvents what partition leaders did about slow transactions
  */
 public record LoopMetrics(
     LatencyHistogram commitLatency,
@@ -20,7 +21,8 @@ public record LoopMetrics(
     LongAdder unknownCalls,
     EnumCounter<AbortReason> aborts,
     EnumCounter<ErrorCode> decisionRefusals,
-    EnumCounter<ErrorCode> writeResults) {
+    EnumCounter<ErrorCode> writeResults,
+    EnumCounter<DeferralEvent> deferralEvents) {
   public LoopMetrics() {
     this(
         new LatencyHistogram(),
@@ -28,6 +30,7 @@ public record LoopMetrics(
         new LongAdder(),
         new EnumCounter<>(AbortReason.class),
         new EnumCounter<>(ErrorCode.class),
-        new EnumCounter<>(ErrorCode.class));
+        new EnumCounter<>(ErrorCode.class),
+        new EnumCounter<>(DeferralEvent.class));
   }
 }

@@ -21,9 +21,11 @@ import io.verdict.protocol.message.AuditMessage.MarkerPage;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
 import io.verdict.protocol.message.AuditMessage.ReadMarkers;
 import io.verdict.protocol.message.BrokerMessage.ListOpenTransactions;
+import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
@@ -160,8 +162,13 @@ public final class MessageGuard {
         this::authorizeOpen,
         (open, error) -> new OpenProducerResponse(open.requestId(), error, -1, -1, new long[0]));
     addRule(
+        LocateWrite.class,
+        (principal, request) -> authorizeWrite(principal, request.groupId()),
+        (request, error) ->
+            new WriteLocation(request.groupId(), request.writeSequence(), error, -1));
+    addRule(
         Write.class,
-        this::authorizeWrite,
+        (principal, write) -> authorizeWrite(principal, write.groupId()),
         (write, error) -> new WriteResponse(write.groupId(), write.writeSequence(), error, -1));
     addRule(
         CommitTransaction.class,
@@ -262,8 +269,8 @@ public final class MessageGuard {
         : authorizer.denyRequest(principal, WRITE, TOPIC, "*");
   }
 
-  private ErrorCode authorizeWrite(String principal, Write write) {
-    PartitionMetadata partition = metadata.getPartition(write.groupId());
+  private ErrorCode authorizeWrite(String principal, int groupId) {
+    PartitionMetadata partition = metadata.getPartition(groupId);
     TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
     // The client's metadata may be ahead of this loop's, so an unknown partition is retriable.
     return topic == null

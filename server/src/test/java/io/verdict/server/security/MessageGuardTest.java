@@ -33,6 +33,8 @@ class MessageGuardTest {
             "RoutesChanged",
             "WritesAcknowledged",
             "KeyCoverageReport",
+            "StableCommit",
+            "WriteLocation",
             "KeyStatus",
             "LogTime",
             "MarkerPage",

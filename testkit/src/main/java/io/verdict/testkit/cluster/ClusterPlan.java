@@ -110,8 +110,7 @@ record ClusterPlan(
   private static BrokerConfig drawBrokerConfig(RunContext context) {
     BrokerConfig defaults = BrokerConfig.DEFAULT;
     return new BrokerConfig(
-        defaults.inquiryDelay(),
-        defaults.producerSilenceTimeout(),
+        context.drawElement(List.of(0, 0, 20, defaults.deferralDelayPercent())),
         defaults.recoveredTransactionTimeout(),
         context.drawDuration(1_000, 60_000),
         defaults.idempotentProducerExpiration(),

@@ -4,6 +4,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.transaction.TransactionId;
@@ -47,6 +48,10 @@ final class SafetyMonitor {
     } else if (message instanceof CoordinatorMessage.TransactionStatus status
         && status.decision() != null) {
       checkOutcome(status.transactionId(), status.decision().isCommitted());
+    } else if (message instanceof CoordinatorMessage.StableCommit commit) {
+      checkOutcome(commit.transactionId(), /* committed= */ true);
+    } else if (message instanceof ReadEvidence) {
+      context.incrementCounter("evidence reads");
     } else if (message instanceof CoordinatorMessage.KeyStatus status && status.winner() != null) {
       checkOutcome(status.winner(), /* committed= */ true);
     }

@@ -156,7 +156,8 @@ final class BrokerProcess {
 
     @Override
     public ClusterDescription getDescription() {
-      return new ClusterDescription(BrokerFixture.CLUSTER_ID, 1, List.of());
+      return new ClusterDescription(
+          BrokerFixture.CLUSTER_ID, 1, fixture.shard.controllers.listControllers());
     }
 
     @Override
@@ -182,6 +183,11 @@ final class BrokerProcess {
 
     @Override
     public @Nullable Connection getConnection(int targetId, int groupId) {
+      Connection controller =
+          fixture.shard.controllers.findConnection(BrokerProcess.this, targetId);
+      if (controller != null) {
+        return controller;
+      }
       long nowNanos = loop.getMonotonicNanos();
       if (!connections.containsKey(targetId)
           && nowNanos >= connectNanos.getOrDefault(targetId, 0L)) {

@@ -10,14 +10,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A connection, as a broker sees it, whose other end is the test. */
-final class RecordingConnection implements Connection {
+class RecordingConnection implements Connection {
   final List<Message> responses = new ArrayList<>();
   private final Peer peer;
   private long lastReceiveNanos;
   private boolean isOpen = true;
 
   RecordingConnection(@Nullable NodeIdentity node, String principal) {
-    peer = new Peer(node, principal, 0, 1);
+    this(new Peer(node, principal, 0, 1));
+  }
+
+  RecordingConnection(Peer peer) {
+    this.peer = peer;
   }
 
   void deliverMessage(BrokerProcess node, Message message) {

@@ -3,12 +3,15 @@ package io.verdict.server.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.ProducerPing;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +27,9 @@ final class ScriptedProducer {
   String principal = Peer.ANONYMOUS;
   int timeoutMillis = 60_000;
 
+  /** The transactions of a version 1 client are never deferred. */
+  int wireVersion = Versions.V1;
+
   ScriptedProducer(BrokerFixture fixture, long producerId, int epoch) {
     this.fixture = fixture;
     this.producerId = producerId;
@@ -33,7 +39,8 @@ final class ScriptedProducer {
   /** Returns the connection to the running process of the appointed leader. */
   RecordingConnection getConnection() {
     return connections.computeIfAbsent(
-        fixture.getLeaderNode().getLoop(), loop -> new RecordingConnection(null, principal));
+        fixture.getLeaderNode().getLoop(),
+        loop -> new RecordingConnection(new Peer(null, principal, 0, 1, wireVersion)));
   }
 
   /** Returns the next write, in a transaction of its own, with no earlier write pending. */
@@ -70,6 +77,18 @@ final class ScriptedProducer {
     Write write = writeValues(values);
     fixture.shard.pushOutcome(write.transactionId(), true);
     return write;
+  }
+
+  /**
+   * Returns the final offset of a committed write that was acknowledged with {@code baseOffset}.
+   */
+  long locateWrite(Write write, long baseOffset) {
+    List<Message> responses = getConnection().responses;
+    responses.clear();
+    sendMessage(
+        new LocateWrite(write.groupId(), write.transactionId(), write.writeSequence(), baseOffset));
+    fixture.runUntil(() -> !responses.isEmpty());
+    return ((WriteLocation) responses.get(0)).baseOffset();
   }
 
   void pingForMillis(long millis) {

@@ -19,6 +19,7 @@ final class ScriptedShard {
   final Map<TransactionId, Boolean> outcomes = new LinkedHashMap<>();
   final Map<TransactionId, AbortReason> abortReasons = new LinkedHashMap<>();
   final Map<ProducerEpoch, ErrorCode> producerErrors = new HashMap<>();
+  final ScriptedControllers controllers = new ScriptedControllers(this);
   boolean isReachable = true;
   int checkCount;
 

@@ -17,6 +17,7 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Address;
@@ -173,7 +174,8 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
   }
 
   @Override
-  public void onMessage(Connection connection, Message message) {
+  public void onMessage(Connection connection, Message received) {
+    Message message = received instanceof StableCommit commit ? commit.toStatus() : received;
     messageListener.accept(message);
     if (message instanceof TransactionStatus status) {
       completeRequest(status.transactionId(), status.error(), message);

@@ -12,6 +12,7 @@ import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.server.broker.Partition;
 import io.verdict.server.node.NodeLoop;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.wal.StorageConfig;
@@ -140,8 +141,6 @@ class FailureScenarioTest {
     SimulatedProducer otherProducer = scenario.openProducer();
     scenario.startCheckout(hangingProducer, Api.TRANSACTION, Event.Intent.ABANDON);
     scenario.waitUntil(Duration.ofSeconds(1), () -> countBlockedPartitions(scenario) == 28);
-    scenario.commitTransaction(otherProducer);
-    assertThat(countBlockedPartitions(scenario)).isEqualTo(28);
 
     switch (hang) {
       case KILLED -> hangingProducer.process.kill();
@@ -149,16 +148,26 @@ class FailureScenarioTest {
       case ALIVE -> {}
     }
 
-    scenario.waitUntil(hang.releaseTimeout, () -> countBlockedPartitions(scenario) == 0);
+    scenario.commitTransaction(otherProducer);
+    scenario.waitUntil(Duration.ofMillis(100), () -> countBlockedPartitions(scenario) == 0);
+    scenario.waitUntil(
+        hang.releaseTimeout,
+        () ->
+            streamLeaders(scenario)
+                .allMatch(partition -> partition.listOpenTransactions(1).isEmpty()));
     scenario.checkPromises();
   }
 
   private static long countBlockedPartitions(Scenario scenario) {
-    return scenario.cluster.getGroupIds().stream()
-        .filter(GroupIds::isPartition)
-        .map(groupId -> scenario.cluster.findLeader(groupId).findPartition(groupId))
+    return streamLeaders(scenario)
         .filter(partition -> partition.getLastStableOffset() < partition.getLogEndOffset())
         .count();
+  }
+
+  private static Stream<Partition> streamLeaders(Scenario scenario) {
+    return scenario.cluster.getGroupIds().stream()
+        .filter(GroupIds::isPartition)
+        .map(groupId -> scenario.cluster.findLeader(groupId).findPartition(groupId));
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.verdict.protocol.timing;
+
+/** The timeouts of the transactions in a partition. */
+public record TransactionTiming(Timing timing) {
+  /** Returns how often a partition leader checks the timers of an open transaction. */
+  public long getCheckIntervalNanos() {
+    return timing.getResponseNanos();
+  }
+
+  /** Returns how long a transaction stays open before its shard is asked, so that few ever are. */
+  public long getInquiryDelayNanos() {
+    return 2 * timing.getResponseNanos();
+  }
+
+  /**
+   * Returns how often an inquiry is repeated. The shard remembers it, so this covers only losses.
+   */
+  public long getInquiryIntervalNanos() {
+    return 2 * timing.getDurableResponseNanos();
+  }
+
+  /**
+   * Returns the silence after which a native producer's open transactions are aborted. It spans
+   * several pings and a reconnection, and does not shrink with the nodes' base values, which say
+   * nothing about an application's pauses.
+   */
+  public long getProducerSilenceNanos() {
+    return 4 * Math.max(timing.getDurableResponseNanos(), Timing.DEFAULT.getDurableResponseNanos());
+  }
+
+  /** Returns how often the check of a producer epoch is sent again. */
+  public long getProducerCheckIntervalNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long writes wait for that check, which outlasts a failover of the shard. */
+  public long getProducerCheckTimeoutNanos() {
+    return timing.getQuorumEvidenceNanos() + getProducerCheckIntervalNanos();
+  }
+
+  /** Returns the age below which no transaction is deferred, however fast the others are. */
+  public long getMinDeferralDelayNanos() {
+    return timing.getRoundTripNanos() / 10;
+  }
+
+  /** Returns the age at which a blocker is deferred even if most transactions last longer. */
+  public long getMaxDeferralDelayNanos() {
+    return timing.getResponseNanos() / 2;
+  }
+
+  /** Returns how long writes wait for the controllers' evidence, which they serve from memory. */
+  public long getEvidenceTimeoutNanos() {
+    return timing.getResponseNanos();
+  }
+
+  /** Returns how long a commit call waits for final offsets, which take one more quorum round. */
+  public long getLocationTimeoutNanos() {
+    return timing.getDurableResponseNanos() + timing.getRoundTripNanos();
+  }
+
+  /** Returns how long a write waits for a deferred transaction to end, which spans a failover. */
+  public long getHoldTimeoutNanos() {
+    return 2 * timing.getDurableResponseNanos();
+  }
+}

@@ -1,0 +1,166 @@
+package io.verdict.server.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.EvidenceMessage.Evidence;
+import io.verdict.protocol.message.EvidenceMessage.Finding;
+import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.TransactionTiming;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Asks all replicas of a shard about the blockers of one event loop, and counts their answers. Each
+ * read has a higher id than those sent before it.
+ */
+final class EvidenceReader {
+  /** All brokers together send each controller's loop at most 20,000 packets per second. */
+  private static final long PACKET_INTERVAL_NANOS = 50_000;
+
+  private static final int MAX_TRANSACTIONS_PER_READ = 4_096;
+
+  private final LoopContext context;
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final Map<Integer, List<Blocker>> queuedBlockersByShard = new TreeMap<>();
+
+  /** By id, oldest first. */
+  private final Map<Long, Read> reads = new LinkedHashMap<>();
+
+  private long nextReadId;
+  private long nextSendNanos;
+
+  private record Read(long sendNanos, List<Blocker> blockers, Map<ReplicaId, Evidence> answers) {}
+
+  EvidenceReader(LoopContext context) {
+    this.context = context;
+    this.loop = context.loop();
+    this.cluster = context.cluster();
+    this.nextSendNanos = loop.getMonotonicNanos();
+  }
+
+  /** Returns a value that separates the reads sent so far from all later ones. */
+  long getNextReadId() {
+    return nextReadId;
+  }
+
+  /** Includes {@code blocker} in a read whose id is at least {@link #getNextReadId}. */
+  void requestEvidence(Blocker blocker) {
+    if (queuedBlockersByShard.isEmpty()) {
+      long delayNanos = nextSendNanos - loop.getMonotonicNanos();
+      if (delayNanos > 0) {
+        loop.schedule(delayNanos, this::sendReads);
+      } else {
+        loop.runBeforeFlush(this::sendReads);
+      }
+    }
+    blocker.requestedReadId = Blocker.QUEUED;
+    queuedBlockersByShard
+        .computeIfAbsent(blocker.transaction.id.shard(), unused -> new ArrayList<>())
+        .add(blocker);
+  }
+
+  private void sendReads() {
+    long nowNanos = loop.getMonotonicNanos();
+    nextSendNanos =
+        nowNanos
+            + PACKET_INTERVAL_NANOS
+                * cluster.getMetadata().getBrokers().size()
+                * context.loopCount();
+    long timeoutNanos = new TransactionTiming(cluster.getTiming()).getHoldTimeoutNanos();
+    Iterator<Read> oldestReads = reads.values().iterator();
+    while (oldestReads.hasNext() && nowNanos - oldestReads.next().sendNanos() > timeoutNanos) {
+      oldestReads.remove();
+    }
+    queuedBlockersByShard.forEach(
+        (shard, blockers) ->
+            Lists.partition(blockers, MAX_TRANSACTIONS_PER_READ)
+                .forEach(part -> sendRead(shard, part, nowNanos)));
+    queuedBlockersByShard.clear();
+  }
+
+  private void sendRead(int shard, List<Blocker> blockers, long nowNanos) {
+    long readId = nextReadId++;
+    reads.put(readId, new Read(nowNanos, blockers, new LinkedHashMap<>()));
+    List<TransactionId> ids = new ArrayList<>(blockers.size());
+    for (Blocker blocker : blockers) {
+      blocker.requestedReadId = readId;
+      blocker.requestNanos = nowNanos;
+      ids.add(blocker.transaction.id);
+    }
+    ReadEvidence request = new ReadEvidence(shard, readId, ids);
+    for (ClusterDescription.Controller controller :
+        requireNonNull(cluster.getDescription()).controllers()) {
+      Connection connection =
+          cluster.getConnection(controller.nodeId(), GroupIds.getShardGroupId(shard));
+      if (connection != null && connection.isWritable()) {
+        connection.send(request);
+      }
+    }
+  }
+
+  /**
+   * Counts only answers with the same membership. If a majority of it has no later one, none has
+   * been committed, so that majority overlaps every one that has committed an entry.
+   */
+  void handleEvidence(Connection connection, Evidence evidence) {
+    Read read = reads.get(evidence.readId());
+    if (read == null) {
+      return;
+    }
+    NodeIdentity sender = requireNonNull(connection.getPeer().node());
+    read.answers().put(new ReplicaId(sender.nodeId(), sender.directoryId()), evidence);
+    List<Evidence> answers =
+        read.answers().values().stream()
+            .filter(answer -> answer.voters().equals(evidence.voters()))
+            .toList();
+    boolean isComplete = true;
+    for (int index = 0; index < read.blockers().size(); index++) {
+      isComplete &= reportFinding(read.blockers().get(index), index, evidence, answers);
+    }
+    if (isComplete || answers.size() == evidence.voters().size()) {
+      reads.remove(evidence.readId());
+    }
+  }
+
+  /** Returns whether the finding at {@code index} of {@code latest} is conclusive. */
+  private static boolean reportFinding(
+      Blocker blocker, int index, Evidence latest, List<Evidence> answers) {
+    Finding finding = latest.findings().get(index);
+    int agreeingCount = 0;
+    for (Evidence answer : answers) {
+      if (answer.findings().get(index) == finding
+          && (finding != Finding.COMMIT_SYNCED || answer.term() == latest.term())) {
+        agreeingCount++;
+      }
+    }
+    boolean isMajority = agreeingCount > latest.voters().size() / 2;
+    if (finding == Finding.NO_COMMIT && isMajority) {
+      blocker.recordEvidence(latest.readId());
+    } else if (finding == Finding.COMMITTED || (finding == Finding.COMMIT_SYNCED && isMajority)) {
+      blocker.recordOutcome(/* committed= */ true);
+    } else if (finding == Finding.ABORTED) {
+      blocker.recordOutcome(/* committed= */ false);
+    } else {
+      if (finding == Finding.NOT_IN_MEMORY && agreeingCount == 1) {
+        blocker.inquireOutcome();
+      }
+      return false;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,384 @@
+package io.verdict.server.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.Deferral.Phase;
+import io.verdict.server.runtime.DeferralEvent;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets readers pass the slow native transactions of one partition, during one leader epoch. Such a
+ * transaction is <i>deferred</i>: its offsets become a gap, and its batches are appended again when
+ * it commits.
+ *
+ * <p>A transaction that committed before a write arrived must precede that write. So a write passes
+ * a deferred transaction only on evidence that it has not committed, from a read that was sent
+ * after the write arrived. Until then the write is held, and takes no offset.
+ */
+final class PartitionDeferrals {
+  private static final int MAX_DEFERRED_TRANSACTIONS = 4_096;
+
+  private final BrokerContext context;
+  private final DeferralScheduler scheduler;
+  private final Partition partition;
+  private final PartitionLeader leader;
+  private final PartitionState state;
+  private final BlockerSelector selector;
+  private final Map<Long, Deferral> deferralsByProducer = new LinkedHashMap<>();
+  private final ArrayDeque<HeldRequest> heldRequests = new ArrayDeque<>(0);
+
+  /** The read id that the latest held request needs. */
+  private long lastHeldReadId;
+
+  /** The highest offset at which a committed batch is known to begin. */
+  private long lastCommittedOffset;
+
+  private long nextProposalNanos = Long.MIN_VALUE;
+  private boolean isAdvanceScheduled;
+  private boolean isPollScheduled;
+
+  PartitionDeferrals(
+      BrokerContext context, Partition partition, PartitionLeader leader, PartitionState state) {
+    this.context = context;
+    this.scheduler = context.deferrals();
+    this.partition = partition;
+    this.leader = leader;
+    this.state = state;
+    this.selector = new BlockerSelector(context, leader, state);
+  }
+
+  /** Continues the deferrals of earlier leaders. */
+  void inheritDeferrals() {
+    for (PartitionTransaction transaction : state.getUndecidedTransactions()) {
+      if (transaction.isDeferred()) {
+        Deferral deferral = addBlocker(transaction);
+        deferral.phase = Phase.DEFERRED;
+        deferral.isRevoked |= transaction.hasOffsets();
+        scheduleAdvance();
+      }
+    }
+  }
+
+  /** Returns whether new writes and offset queries must go through {@link #holdRequest}. */
+  boolean isHolding() {
+    return !deferralsByProducer.isEmpty() || !heldRequests.isEmpty();
+  }
+
+  /** Returns whether entries that change the transaction's offsets are, or will be, in the log. */
+  boolean isMoving(PartitionTransaction transaction) {
+    Deferral deferral =
+        deferralsByProducer.isEmpty() ? null : deferralsByProducer.get(transaction.id.producerId());
+    return deferral != null
+        && deferral.phase != Phase.PROPOSED
+        && deferral.hasTransaction(transaction::equals);
+  }
+
+  /**
+   * Gives {@code callback} NONE once every transaction that committed before now has its offsets in
+   * an appended entry, or else a retriable error.
+   *
+   * @param write null for a query
+   */
+  void holdRequest(@Nullable WriteRequest write, Consumer<ErrorCode> callback) {
+    HeldRequest request =
+        new HeldRequest(
+            scheduler.evidenceReader.getNextReadId(),
+            context.loop().getMonotonicNanos(),
+            write,
+            callback);
+    if (!scheduler.reserveMemory(request)) {
+      callback.accept(ErrorCode.OVERLOADED);
+      return;
+    }
+    lastHeldReadId = request.readId();
+    heldRequests.add(request);
+    scheduleAdvance();
+  }
+
+  /** Notes a batch that readers could have now, if no open transaction preceded it. */
+  void recordCommittedBatch(long baseOffset) {
+    lastCommittedOffset = Math.max(lastCommittedOffset, baseOffset);
+    schedulePollIfNeeded();
+  }
+
+  void recordOutcome(TransactionId id, boolean committed) {
+    if (leader.isActive()) {
+      partition.recordOutcome(id, committed);
+    }
+  }
+
+  /** Advances the deferrals and the held requests at the end of this iteration. */
+  void scheduleAdvance() {
+    if (!isAdvanceScheduled && isHolding()) {
+      isAdvanceScheduled = true;
+      context.loop().runBeforeFlush(this::advanceDeferrals);
+    }
+  }
+
+  /** Does what depends on time: proposals, timeouts and retries. */
+  void runPoll() {
+    isPollScheduled = false;
+    if (!leader.isActive()) {
+      return;
+    }
+    if (isBlocked()
+        && context.loop().getMonotonicNanos() >= nextProposalNanos
+        && state.getDeferredTransactionCount() < MAX_DEFERRED_TRANSACTIONS
+        && partition.getReplica().getAppendError() == ErrorCode.NONE) {
+      selector
+          .selectBlockers(lastCommittedOffset, deferralsByProducer)
+          .forEach(transactions -> transactions.forEach(this::addBlocker));
+    }
+    scheduleAdvance();
+    schedulePollIfNeeded();
+  }
+
+  void close(ErrorCode error) {
+    deferralsByProducer.values().forEach(this::requeueLaterWrites);
+    deferralsByProducer.clear();
+    while (!heldRequests.isEmpty()) {
+      completeRequest(heldRequests.removeFirst(), error);
+    }
+  }
+
+  private boolean isBlocked() {
+    return lastCommittedOffset > state.getLastStableOffset()
+        && scheduler.isEnabled()
+        && context.supportsVersion(Versions.V2);
+  }
+
+  private void schedulePollIfNeeded() {
+    if (!isPollScheduled && (isBlocked() || !heldRequests.isEmpty() || hasWaitingDeferral())) {
+      isPollScheduled = true;
+      scheduler.schedulePoll(this);
+    }
+  }
+
+  private boolean hasWaitingDeferral() {
+    return !deferralsByProducer.isEmpty()
+        && deferralsByProducer.values().stream()
+            .anyMatch(
+                deferral -> deferral.phase != Phase.DEFERRED || !deferral.laterWrites.isEmpty());
+  }
+
+  private Deferral addBlocker(PartitionTransaction transaction) {
+    Deferral deferral =
+        deferralsByProducer.computeIfAbsent(
+            transaction.id.producerId(),
+            producerId ->
+                new Deferral(
+                    producerId,
+                    context.loop().getMonotonicNanos(),
+                    scheduler.evidenceReader.getNextReadId()));
+    deferral.blockers.add(new Blocker(this, transaction));
+    return deferral;
+  }
+
+  private void advanceDeferrals() {
+    isAdvanceScheduled = false;
+    if (!leader.isActive()) {
+      return;
+    }
+    long nowNanos = context.loop().getMonotonicNanos();
+    for (Deferral deferral : List.copyOf(deferralsByProducer.values())) {
+      if (deferral.phase == Phase.PROPOSED) {
+        advanceProposal(deferral, nowNanos);
+      } else if (deferral.phase == Phase.DEFERRED) {
+        advanceDeferred(deferral, nowNanos);
+      }
+      if (deferral.phase == Phase.MOVING) {
+        advanceMove(deferral);
+      }
+    }
+    releaseRequests(nowNanos);
+    deferralsByProducer.values().forEach(deferral -> requestEvidence(deferral, nowNanos));
+    schedulePollIfNeeded();
+  }
+
+  private void advanceProposal(Deferral deferral, long nowNanos) {
+    if (deferral.hasTransaction(transaction -> !transaction.isOpen())) {
+      scheduler.recordEvent(DeferralEvent.UNNECESSARY);
+      endDeferral(deferral);
+    } else if (deferral.getEvidenceReadId() >= deferral.firstReadId) {
+      scheduler.recordEvent(DeferralEvent.DEFERRED);
+      deferral.phase = Phase.DEFERRED;
+      List<TransactionId> ids =
+          deferral.blockers.stream().map(blocker -> blocker.transaction.id).toList();
+      partition.getReplica().appendEntry(new ControlEntry.DeferTransactions(ids).encodeEntry());
+    } else if (nowNanos - deferral.startNanos > scheduler.getEvidenceTimeoutNanos()) {
+      suspendProposals(nowNanos);
+      endDeferral(deferral);
+    }
+  }
+
+  private void advanceDeferred(Deferral deferral, long nowNanos) {
+    deferral.blockers.removeIf(blocker -> !blocker.transaction.isOpen());
+    if (deferral.blockers.isEmpty()) {
+      endDeferral(deferral);
+      return;
+    }
+    HeldRequest oldest = heldRequests.peekFirst();
+    if (oldest != null
+        && oldest.readId() > deferral.getEvidenceReadId()
+        && nowNanos - oldest.startNanos() > scheduler.getEvidenceTimeoutNanos()) {
+      // A partition accepts writes without the controllers, if only behind these transactions.
+      suspendProposals(nowNanos);
+      deferral.isRevoked = true;
+    }
+    HeldRequest laterWrite = deferral.laterWrites.peekFirst();
+    if (laterWrite != null
+        && nowNanos - laterWrite.startNanos() > scheduler.getTiming().getHoldTimeoutNanos()) {
+      expireLaterWrites(deferral);
+    }
+    if (deferral.hasTransaction(transaction -> transaction.isCommitKnown)) {
+      deferral.phase = Phase.MOVING;
+    } else if (deferral.isRevoked
+        || deferral.hasTransaction(transaction -> transaction.sizeBytes > Deferral.MAX_BYTES)) {
+      scheduler.recordEvent(DeferralEvent.REVOKED);
+      deferral.phase = Phase.MOVING;
+    }
+  }
+
+  /**
+   * A commit call is bounded, so it may keep waiting. An application that waits for a flush might
+   * never end the deferred transaction, so that one takes offsets again.
+   */
+  private void expireLaterWrites(Deferral deferral) {
+    deferral.isRevoked |=
+        !deferral.laterWrites.stream()
+            .allMatch(request -> requireNonNull(request.write()).carriesCommit());
+    while (!deferral.isRevoked && !deferral.laterWrites.isEmpty()) {
+      completeRequest(deferral.laterWrites.removeFirst(), ErrorCode.EARLIER_TRANSACTION_OPEN);
+    }
+  }
+
+  /** Each proposal without evidence holds the writes for a timeout. */
+  private void suspendProposals(long nowNanos) {
+    scheduler.recordEvent(DeferralEvent.EVIDENCE_TIMEOUT);
+    nextProposalNanos = nowNanos + scheduler.getTiming().getHoldTimeoutNanos();
+  }
+
+  private void advanceMove(Deferral deferral) {
+    if (deferral.mover == null && !leader.hasPendingWrites(deferral.producerId)) {
+      deferral.mover =
+          new BatchMover(
+              partition.getReader(), leader, deferral.blockers, () -> completeMove(deferral));
+    }
+    if (deferral.mover != null) {
+      deferral.mover.moveBatches();
+    }
+  }
+
+  /** Readers get the copies only once they are on a majority, like any write. */
+  private void completeMove(Deferral deferral) {
+    deferral.phase = Phase.MOVED;
+    requeueLaterWrites(deferral);
+    scheduleAdvance();
+    leader.runAfterPendingWrites(
+        error -> {
+          if (error == ErrorCode.NONE) {
+            endDeferral(deferral);
+            for (Blocker blocker : deferral.blockers) {
+              if (blocker.transaction.isCommitKnown) {
+                blocker.recordOutcome(/* committed= */ true);
+              }
+            }
+            schedulePollIfNeeded();
+          }
+        });
+  }
+
+  private void endDeferral(Deferral deferral) {
+    deferralsByProducer.remove(deferral.producerId);
+    requeueLaterWrites(deferral);
+  }
+
+  /** They arrived before their producer's other held writes, so they return to the front. */
+  private void requeueLaterWrites(Deferral deferral) {
+    while (!deferral.laterWrites.isEmpty()) {
+      HeldRequest request = deferral.laterWrites.removeLast();
+      heldRequests.addFirst(
+          new HeldRequest(
+              request.readId(),
+              context.loop().getMonotonicNanos(),
+              request.write(),
+              request.callback()));
+    }
+  }
+
+  private void releaseRequests(long nowNanos) {
+    long evidenceReadId = Long.MAX_VALUE;
+    for (Deferral deferral : deferralsByProducer.values()) {
+      evidenceReadId = Math.min(evidenceReadId, deferral.getEvidenceReadId());
+    }
+    long timeoutNanos =
+        scheduler.getEvidenceTimeoutNanos() + scheduler.getTiming().getHoldTimeoutNanos();
+    while (!heldRequests.isEmpty()) {
+      HeldRequest request = heldRequests.getFirst();
+      if (request.readId() <= evidenceReadId) {
+        releaseRequest(heldRequests.removeFirst());
+      } else if (nowNanos - request.startNanos() > timeoutNanos) {
+        completeRequest(heldRequests.removeFirst(), ErrorCode.OVERLOADED);
+      } else {
+        return;
+      }
+    }
+  }
+
+  /**
+   * A producer's later transaction must not pass its deferred one. Nor may it commit behind it,
+   * since every transaction that begins afterwards would have to wait for both. So its write waits.
+   */
+  private void releaseRequest(HeldRequest request) {
+    WriteRequest write = request.write();
+    Deferral deferral = write == null ? null : deferralsByProducer.get(write.getProducerId());
+    if (write != null && deferral != null && deferral.phase != Phase.MOVED) {
+      boolean isDeferred =
+          deferral.hasTransaction(transaction -> transaction.id.equals(write.transactionId()));
+      if (!isDeferred || !deferral.laterWrites.isEmpty() || deferral.phase == Phase.MOVING) {
+        deferral.laterWrites.add(request);
+        // Writes are appended in sequence, so the two transactions would wait for each other.
+        deferral.isRevoked |= isDeferred;
+        return;
+      }
+    }
+    completeRequest(request, ErrorCode.NONE);
+  }
+
+  private void completeRequest(HeldRequest request, ErrorCode error) {
+    scheduler.releaseMemory(request);
+    request.callback().accept(error);
+  }
+
+  private void requestEvidence(Deferral deferral, long nowNanos) {
+    long neededReadId =
+        Math.max(
+            heldRequests.isEmpty() ? -1 : lastHeldReadId,
+            deferral.phase == Phase.PROPOSED ? deferral.firstReadId : -1);
+    if (deferral.phase == Phase.MOVING || deferral.phase == Phase.MOVED) {
+      return;
+    }
+    for (Blocker blocker : deferral.blockers) {
+      if (blocker.evidenceReadId >= neededReadId || blocker.requestedReadId == Blocker.QUEUED) {
+        continue;
+      }
+      if (blocker.requestedReadId < neededReadId
+          || nowNanos - blocker.requestNanos > scheduler.getReadIntervalNanos()) {
+        scheduler.evidenceReader.requestEvidence(blocker);
+      }
+    }
+  }
+
+  /** Asks the shard's leader, which reads its store if it must. */
+  void inquireOutcome(TransactionId id) {
+    context.monitor().inquireOutcome(leader, id, null);
+  }
+}

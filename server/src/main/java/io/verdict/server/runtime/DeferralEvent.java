@@ -1,0 +1,13 @@
+package io.verdict.server.runtime;
+
+/** What happened to a producer's slow transactions in one partition. */
+public enum DeferralEvent {
+  /** They gave up their offsets. */
+  DEFERRED,
+  /** One of them ended while the evidence for a deferral was being read. */
+  UNNECESSARY,
+  /** They took offsets again before they committed, and block readers. */
+  REVOKED,
+  /** No majority of their shard's replicas gave a conclusive answer in time. */
+  EVIDENCE_TIMEOUT
+}

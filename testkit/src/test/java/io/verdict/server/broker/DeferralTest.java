@@ -1,0 +1,324 @@
+package io.verdict.server.broker;
+
+import static io.verdict.server.broker.BrokerFixture.GROUP_ID;
+import static io.verdict.server.broker.BrokerFixture.createBatch;
+import static io.verdict.server.broker.ScriptedControllers.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.EvidenceMessage.Finding;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** Readers pass a slow transaction, and every rule of order and position still holds. */
+class DeferralTest {
+  private final BrokerFixture fixture =
+      new BrokerFixture(1, "orders", Map.of("retention.bytes", "20000"));
+  private final ScriptedShard shard = fixture.shard;
+  private final ScriptedControllers controllers = shard.controllers;
+  private final ScriptedProducer slowProducer = createProducer(7);
+  private final ScriptedProducer otherProducer = createProducer(8);
+
+  @Test
+  void deferredTransactionGetsItsOffsetsAtCommit() {
+    Write first = deferTransaction();
+    Write second = new Write(GROUP_ID, first.transactionId(), 1, 1, 60_000, createBatch("b", "c"));
+    assertThat(slowProducer.sendAndWait(second).baseOffset()).isEqualTo(2);
+    Write passing = otherProducer.commitValues("later");
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "fast", 4L, "later"));
+
+    shard.decideOutcome(first.transactionId(), true);
+
+    assertThat(slowProducer.locateWrite(first, 0)).isEqualTo(5);
+    assertThat(slowProducer.locateWrite(second, 2)).isEqualTo(6);
+    assertThat(otherProducer.locateWrite(passing, 4)).isEqualTo(4);
+    assertThat(fixture.readValues(5)).isEqualTo(Map.of(5L, "slow", 6L, "b", 7L, "c"));
+  }
+
+  @Test
+  void abortedDeferredTransactionIsNotCopied() {
+    shard.pushOutcome(deferTransaction().transactionId(), false);
+    fixture.runUntil(() -> fixture.getLeader().getState().getUnmarkedTransactionCount() == 0);
+
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(2);
+    assertThat(fixture.readValues()).containsExactly("fast");
+  }
+
+  @Test
+  void race1BlockerWhosePushIsLostKeepsItsOffsets() {
+    shard.decideOutcome(slowProducer.writeValues("first").transactionId(), true);
+    controllers.setAnswer(100, 1, VOTERS, Finding.NO_COMMIT);
+    otherProducer.commitValues("second");
+    fixture.runForMillis(100);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(0L, "first", 1L, "second"));
+  }
+
+  @Test
+  void race1ReadThatWasSentBeforeAWriteArrivedIsNoEvidenceForIt() {
+    Write slow = deferTransaction();
+    controllers.responseDelayNanos = 50_000_000;
+    appendPlainBatch("before");
+    fixture.runForMillis(1);
+    shard.decideOutcome(slow.transactionId(), true);
+    appendPlainBatch("after");
+    fixture.runForMillis(150);
+
+    assertThat(fixture.readValues()).containsExactly("fast", "before", "slow", "after");
+  }
+
+  @Test
+  void race1AnswersUnderDifferentMembershipsAreNoMajority() {
+    controllers.respondingNodeIds.remove(102);
+    controllers.setAnswer(100, 1, List.of(VOTERS.get(0), VOTERS.get(2)), Finding.NO_COMMIT);
+    slowProducer.writeValues("slow");
+    otherProducer.commitValues("fast");
+    fixture.runForMillis(1_000);
+
+    assertThat(fixture.readValues()).isEmpty();
+  }
+
+  @Test
+  void commitIsFinalOnceAMajorityHasSyncedItInOneTerm() {
+    controllers.respondingNodeIds.remove(102);
+    controllers.setAnswer(100, 1, VOTERS, Finding.COMMIT_SYNCED);
+    controllers.setAnswer(101, 2, VOTERS, Finding.COMMIT_SYNCED);
+    slowProducer.writeValues("first");
+    otherProducer.commitValues("second");
+    fixture.runForMillis(100);
+    assertThat(fixture.readValues()).isEmpty();
+
+    controllers.setAnswer(100, 2, VOTERS, Finding.COMMIT_SYNCED);
+    fixture.runForMillis(50);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(0L, "first", 1L, "second"));
+  }
+
+  @Test
+  void race2LaterTransactionOfTheSameProducerWaitsWithoutBlockingOthers() {
+    Write slow = deferTransaction();
+    Write later = slowProducer.createWrite("later");
+    List<Message> responses = slowProducer.getConnection().responses;
+    responses.clear();
+    slowProducer.sendMessage(later);
+    fixture.runForMillis(500);
+    otherProducer.commitValues("other");
+    assertThat(responses).isEmpty();
+    assertThat(fixture.readValues()).containsExactly("fast", "other");
+
+    shard.pushOutcome(slow.transactionId(), true);
+    fixture.runUntil(() -> !responses.isEmpty());
+    shard.pushOutcome(later.transactionId(), true);
+
+    assertThat(fixture.readValues()).containsExactly("fast", "other", "slow", "later");
+  }
+
+  @Test
+  void race2TransactionStaysBeforeACommittedOneOfItsProducer() {
+    Write slow = slowProducer.writeValues("slow");
+    slowProducer.commitValues("later");
+    otherProducer.commitValues("other");
+    fixture.runForMillis(500);
+    assertThat(fixture.readValues()).isEmpty();
+
+    shard.pushOutcome(slow.transactionId(), true);
+
+    assertThat(fixture.readValues()).containsExactly("slow", "later", "other");
+  }
+
+  @Test
+  void race2InterleavedTransactionsOfOneProducerDoNotDeadlock() {
+    Write slow = deferTransaction();
+    Write later = slowProducer.createWrite("later");
+    slowProducer.sendMessage(later);
+    slowProducer.sendMessage(
+        new Write(GROUP_ID, slow.transactionId(), 2, 1, 60_000, createBatch("last")));
+    fixture.runForMillis(100);
+    shard.pushOutcome(later.transactionId(), true);
+    shard.pushOutcome(slow.transactionId(), true);
+
+    assertThat(fixture.readValues()).containsExactly("fast", "slow", "later", "last");
+  }
+
+  @Test
+  void race3ReadersPassOnlyAfterTheDeferralIsOnAMajority() {
+    Write slow = slowProducer.writeValues("slow");
+    otherProducer.commitValues("fast");
+    fixture.simulator.getNetwork().isolateHost("node0");
+    fixture.runForMillis(100);
+    shard.pushOutcome(slow.transactionId(), true);
+    fixture.runForMillis(100);
+    assertThat(fixture.getLeader().getLastStableOffset()).isZero();
+
+    fixture.changeLeader(1);
+    fixture.runForMillis(100);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(0L, "slow", 1L, "fast"));
+    assertThat(slowProducer.locateWrite(slow, 0)).isZero();
+  }
+
+  @Test
+  void race3CopyThatIsLostWithItsLeaderIsAppendedOnceMore() {
+    Write slow = deferTransaction();
+    fixture.simulator.getNetwork().isolateHost("node0");
+    shard.pushOutcome(slow.transactionId(), true);
+    fixture.runForMillis(100);
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(2);
+
+    fixture.changeLeader(1);
+    otherProducer.commitValues("later");
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "fast", 2L, "slow", 3L, "later"));
+  }
+
+  @Test
+  void race3NewLeaderCompletesAPartialMove() {
+    Write slow = deferTransaction();
+    List<String> expected = new ArrayList<>(List.of("fast", "slow"));
+    for (int sequence = 1; sequence <= 6; sequence++) {
+      String value = sequence + "x".repeat(400_000);
+      expected.add(value);
+      Write write =
+          new Write(GROUP_ID, slow.transactionId(), sequence, sequence, 60_000, createBatch(value));
+      assertThat(slowProducer.sendAndWait(write).error()).isEqualTo(ErrorCode.NONE);
+      slowProducer.pingForMillis(1_000);
+    }
+    shard.pushOutcome(slow.transactionId(), true);
+    fixture.runUntil(() -> fixture.getLeader().getLogEndOffset() > 8);
+    fixture.getLeaderNode().losePower();
+
+    fixture.changeLeader(1);
+    assertThat(fixture.getLeader().getLogEndOffset()).isBetween(9L, 14L);
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 15);
+
+    assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void race3SuccessorKeepsTheOffsetsThatADeposedLeaderMayServe() {
+    Write slow = slowProducer.writeValues("slow");
+    fixture.simulator.getNetwork().isolateHost("node0");
+    fixture.changeLeader(1);
+    otherProducer.commitValues("fast");
+    slowProducer.pingForMillis(1_000);
+    shard.pushOutcome(slow.transactionId(), true);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(0L, "slow", 1L, "fast"));
+  }
+
+  @Test
+  void race4FinalOffsetIsFoundAfterTheMarkerAndARestart() {
+    Write slow = deferTransaction();
+    shard.pushOutcome(slow.transactionId(), true);
+    fixture.runForMillis(1_000);
+    fixture.restartAllNodes();
+
+    assertThat(slowProducer.sendAndWait(slow).error()).isEqualTo(ErrorCode.NONE);
+    assertThat(slowProducer.locateWrite(slow, 0)).isEqualTo(2);
+    assertThat(slowProducer.locateWrite(slow, -1)).isEqualTo(2);
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "fast", 2L, "slow"));
+  }
+
+  @Test
+  void race5DeferredRecordsSurviveRetentionSnapshotsAndARebuild() {
+    Write slow = deferTransaction();
+    for (int index = 0; index < 100; index++) {
+      otherProducer.commitValues("x".repeat(2_000));
+      slowProducer.pingForMillis(250);
+    }
+    assertThat(fixture.getLeader().getLogStartOffset()).isZero();
+    shard.isReachable = false;
+    fixture.restartAllNodes();
+    fixture.moveLeaderToSpareNode();
+
+    shard.pushOutcome(slow.transactionId(), true);
+    fixture.runForMillis(11_000);
+
+    assertThat(fixture.getLeader().getLogStartOffset()).isGreaterThan(50);
+    assertThat(fixture.readValues(102)).isEqualTo(Map.of(102L, "slow"));
+  }
+
+  @Test
+  void race5OffsetQueriesCoverACommitWhosePushIsLost() {
+    byte[] batch =
+        BrokerFixture.toBytes(
+            MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(50, new byte[1])));
+    Write slow = slowProducer.createWrite(0, 0, batch);
+    slowProducer.sendAndWait(slow);
+    otherProducer.commitValues("fast");
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 2);
+    shard.decideOutcome(slow.transactionId(), true);
+
+    Partition partition = fixture.getLeader();
+    long endOffset =
+        fixture.<Long>callLeader(
+            callback ->
+                partition.runAfterDeferredCommits(
+                    isCovered -> callback.accept(partition.getLastStableOffset())));
+    PartitionReader.TimestampOffset found =
+        fixture.callLeader(callback -> partition.getReader().findOffsetByTimestamp(50, callback));
+
+    assertThat(endOffset).isEqualTo(3);
+    assertThat(found.offset()).isEqualTo(2);
+  }
+
+  @Test
+  void writesContinueBehindTheTransactionWithoutControllers() {
+    Write slow = deferTransaction();
+    shard.isReachable = false;
+    appendPlainBatch("plain");
+    fixture.runForMillis(500);
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(4);
+    assertThat(fixture.readValues()).containsExactly("fast");
+
+    shard.pushOutcome(slow.transactionId(), true);
+
+    assertThat(fixture.readValues()).containsExactly("fast", "slow", "plain");
+  }
+
+  @Test
+  void transactionOfAVersion1ClientKeepsItsOffsets() {
+    slowProducer.wireVersion = Versions.V1;
+    slowProducer.writeValues("slow");
+    otherProducer.commitValues("fast");
+    fixture.runForMillis(1_000);
+
+    assertThat(fixture.getLeader().getLastStableOffset()).isZero();
+  }
+
+  private ScriptedProducer createProducer(long producerId) {
+    ScriptedProducer producer = new ScriptedProducer(fixture, producerId, 1);
+    producer.wireVersion = Versions.V2;
+    return producer;
+  }
+
+  /** Returns the write of "slow", which has given up offset 0. "fast" is committed at offset 1. */
+  private Write deferTransaction() {
+    Write write = slowProducer.writeValues("slow");
+    otherProducer.commitValues("fast");
+    fixture.runForMillis(100);
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "fast"));
+    return write;
+  }
+
+  private void appendPlainBatch(String value) {
+    BrokerProcess node = fixture.getLeaderNode();
+    node.execute(
+        () ->
+            node.getBroker()
+                .getWriteHandler()
+                .appendKafkaBatch(
+                    GROUP_ID,
+                    createBatch(value),
+                    /* recoversFromGap= */ true,
+                    (error, baseOffset) -> {}));
+  }
+}
