@@ -189,4 +189,8 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       return 0;
     }
   }
+
+  /** Asks a replica to keep its log for now, because the sender may resume a download from it. */
+  @Tag(21)
+  record RetainLog(int groupId) implements RaftMessage {}
 }

@@ -19,6 +19,11 @@ public record ElectionTiming(Timing timing) {
     return Math.min(4 * timing.getResponseNanos(), 2 * timing.getDurableResponseNanos());
   }
 
+  /** Returns how long a successor has that limit, since it starts with cold code and a backlog. */
+  public long getSuccessorGraceNanos() {
+    return 3 * timing.getDurableResponseNanos();
+  }
+
   /** Returns the interval of a leader's heartbeats, which share packets with the probes. */
   public long getHeartbeatIntervalNanos() {
     return new ReplicationTiming(timing).getProbeIntervalNanos();

@@ -121,6 +121,16 @@ final class FullDiskBuffer implements KeyValueStore {
   }
 
   @Override
+  public void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
+    store.importEntries(tableId, sortedEntries);
+  }
+
+  @Override
+  public void completeImport() throws IOException {
+    store.completeImport();
+  }
+
+  @Override
   public void sealTable(long tableId) throws IOException {
     try {
       store.sealTable(tableId);

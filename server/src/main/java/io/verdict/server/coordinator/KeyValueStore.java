@@ -22,6 +22,17 @@ public interface KeyValueStore {
   /** Writes {@code entries}, and creates the table if it does not exist. */
   void putEntries(long tableId, List<Entry> entries) throws IOException;
 
+  /**
+   * Writes at least one entry, in ascending order. Reads may miss them until {@link
+   * #completeImport}.
+   */
+  default void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
+    putEntries(tableId, sortedEntries);
+  }
+
+  /** Makes the imported entries visible to reads and to {@link #flushWrites}. */
+  default void completeImport() throws IOException {}
+
   /** Returns the value of each key, or null where the key or the table does not exist. */
   List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) throws IOException;
 

@@ -3,6 +3,7 @@ package io.verdict.server.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.server.coordinator.KeyValueStore.CorruptStoreException;
 import io.verdict.server.coordinator.KeyValueStore.Entry;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -28,6 +30,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -55,9 +58,13 @@ final class RocksDbStore implements KeyValueStore {
   /** Above a full write buffer, and below the free space that the node's storage keeps. */
   private static final long FLUSH_SPACE_BYTES = 128L << 20;
 
+  private static final long READAHEAD_BYTES = 128 << 10;
+
   private final Path directory;
   private final ColumnFamilyOptions tableOptions;
   private final DBOptions databaseOptions;
+  private final Executor lookupThreads;
+  private final RocksDbImporter importer;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final NavigableMap<Long, ColumnFamilyHandle> tables = new ConcurrentSkipListMap<>();
@@ -73,11 +80,21 @@ final class RocksDbStore implements KeyValueStore {
     T run() throws RocksDBException, IOException;
   }
 
-  RocksDbStore(Path directory, DBOptions databaseOptions, ColumnFamilyOptions tableOptions)
+  RocksDbStore(
+      Path directory,
+      DBOptions databaseOptions,
+      ColumnFamilyOptions tableOptions,
+      Executor lookupThreads)
       throws IOException {
     this.directory = directory;
     this.databaseOptions = databaseOptions;
     this.tableOptions = tableOptions;
+    this.lookupThreads = lookupThreads;
+    importer =
+        new RocksDbImporter(
+            directory.resolve("import"),
+            new Options(databaseOptions, tableOptions),
+            this::ingestFile);
     createDurableDirectory(directory.toAbsolutePath());
     waitForDiskSpace(METADATA_SPACE_BYTES);
     database = runLocked(handleLock.writeLock(), this::openDatabase);
@@ -149,6 +166,35 @@ final class RocksDbStore implements KeyValueStore {
     }
   }
 
+  @Override
+  public void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
+    waitForDiskSpace(FLUSH_SPACE_BYTES);
+    putEntries(tableId, List.of()); // Reopens a database that had run out of space.
+    runLocked(
+        handleLock.readLock(),
+        () -> {
+          importer.addEntries(tableId, sortedEntries);
+          return true;
+        });
+  }
+
+  @Override
+  public void completeImport() throws IOException {
+    flushWrites(); // Waits for space, and reopens a database that had run out of it.
+    runLocked(
+        handleLock.readLock(),
+        () -> {
+          importer.finishFiles();
+          return true;
+        });
+  }
+
+  private void ingestFile(long tableId, Path file) throws RocksDBException, IOException {
+    try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+      database.ingestExternalFile(openTable(tableId), List.of(file.toString()), options);
+    }
+  }
+
   private synchronized ColumnFamilyHandle openTable(long tableId)
       throws RocksDBException, IOException {
     ColumnFamilyHandle table = tables.get(tableId);
@@ -170,11 +216,11 @@ final class RocksDbStore implements KeyValueStore {
         () -> {
           ColumnFamilyHandle table = tables.get(tableId);
           // multiGetAsList has no status per key; a failed read must not look like a missing key.
-          List<byte @Nullable []> values = new ArrayList<>(keys.size());
-          for (byte[] key : keys) {
-            values.add(table == null ? null : database.get(table, key));
-          }
-          return values;
+          return ParallelLookup.readValues(
+              keys,
+              key -> table == null ? null : database.get(table, key),
+              lookupThreads,
+              Ticker.systemTicker());
         });
   }
 
@@ -192,7 +238,11 @@ final class RocksDbStore implements KeyValueStore {
     if (table == null) {
       return entries;
     }
-    try (ReadOptions options = new ReadOptions().setFillCache(false).setReadTier(tier);
+    try (ReadOptions options =
+            new ReadOptions()
+                .setFillCache(false)
+                .setReadTier(tier)
+                .setReadaheadSize(maxBytes > READAHEAD_BYTES ? READAHEAD_BYTES : 0);
         RocksIterator iterator = database.newIterator(table, options)) {
       long byteCount = 0;
       for (iterator.seek(firstKey); iterator.isValid() && byteCount < maxBytes; iterator.next()) {
@@ -303,6 +353,7 @@ final class RocksDbStore implements KeyValueStore {
     try {
       closeDatabase();
       writeOptions.close();
+      importer.close();
     } finally {
       handleLock.writeLock().unlock();
     }

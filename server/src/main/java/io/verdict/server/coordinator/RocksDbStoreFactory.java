@@ -2,12 +2,15 @@ package io.verdict.server.coordinator;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.BlockBasedTableConfig;
@@ -55,6 +58,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private final CompactionOptionsUniversal compaction;
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions tableOptions;
+  private final ExecutorService lookupThreads =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setNameFormat("key-lookup-%d").setDaemon(true).build());
   private final List<RocksDbStore> stores = new ArrayList<>();
   private boolean closed;
 
@@ -130,7 +136,8 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
       throw new IOException("The key-value stores in " + directory + " are closed");
     }
     RocksDbStore store =
-        new RocksDbStore(directory.resolve("shard-" + shard), databaseOptions, tableOptions);
+        new RocksDbStore(
+            directory.resolve("shard-" + shard), databaseOptions, tableOptions, lookupThreads);
     stores.add(store);
     return new FullDiskBuffer(store);
   }
@@ -140,6 +147,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   public synchronized void close() {
     closed = true;
     stores.forEach(RocksDbStore::close);
+    lookupThreads.shutdown();
     tableOptions.close();
     databaseOptions.close();
     compaction.close();

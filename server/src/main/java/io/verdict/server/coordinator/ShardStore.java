@@ -9,7 +9,6 @@ import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardStore implements StateMachine.ExternalState {
   private static final int MAX_BATCH_OPERATIONS = 4_096;
 
+  /** Behind this many batches, reads collect in one, whose keys the store can read in parallel. */
+  private static final int MAX_QUEUED_BATCH_COUNT = 2;
+
   /** About 40 MB of heap. */
   static final int MAX_PENDING_WRITES = 250_000;
-
-  private static final VersionedCodec<Cursor> CURSOR_CODEC = new VersionedCodec<>(Cursor.class, 1);
-  private static final VersionedCodec<ChunkData> CHUNK_CODEC =
-      new VersionedCodec<>(ChunkData.class, 1);
 
   private final int shard;
   private final EventLoop loop;
@@ -68,12 +66,6 @@ final class ShardStore implements StateMachine.ExternalState {
   interface Write {
     void writeRecords(StoreSchema schema) throws IOException;
   }
-
-  /** The position of a copy that began when the source had applied {@code startIndex}. */
-  record Cursor(long startIndex, long tableId, byte[] firstKey) {}
-
-  /** Copied records. {@code completeIndex} is 0 in all but the last chunk. */
-  record ChunkData(long tableId, List<KeyValueStore.Entry> entries, long completeIndex) {}
 
   private record OpenStore(KeyValueStore tables, StoreSchema schema) {}
 
@@ -231,7 +223,7 @@ final class ShardStore implements StateMachine.ExternalState {
   private void scheduleSubmit() {
     if (batch.getOperationCount() >= MAX_BATCH_OPERATIONS) {
       submitBatch();
-    } else if (!submitScheduled) {
+    } else if (!submitScheduled && submittedBatches.size() < MAX_QUEUED_BATCH_COUNT) {
       submitScheduled = true;
       loop.runBeforeFlush(
           () -> {
@@ -268,6 +260,9 @@ final class ShardStore implements StateMachine.ExternalState {
     queryCallbacks.forEach(Runnable::run);
     check(submittedBatches.remove() == submitted, "Store batches completed out of order");
     submitted.completionTasks.forEach(Runnable::run);
+    if (!batch.keys.isEmpty() || !batch.queries.isEmpty()) {
+      scheduleSubmit();
+    }
   }
 
   @Override
@@ -288,48 +283,35 @@ final class ShardStore implements StateMachine.ExternalState {
 
   @Override
   public void readChunk(byte[] cursor, int maxBytes, Consumer<StateMachine.Chunk> callback) {
-    Cursor position =
-        cursor.length == 0
-            ? new Cursor(appliedIndex, 0, StoreSchema.getFirstSharedKey())
-            : CURSOR_CODEC.decode(cursor);
-
+    long index = appliedIndex;
     submitBatch();
     worker.submit(
         () ->
             maintenanceWorker.submit(
                 () -> {
-                  StateMachine.Chunk chunk = scanChunk(position, maxBytes);
+                  StateMachine.Chunk chunk =
+                      StoreScanner.scanChunk(getTables(), index, cursor, maxBytes);
                   loop.execute(() -> callback.accept(chunk));
                 }));
   }
 
-  private StateMachine.Chunk scanChunk(Cursor cursor, int maxBytes) throws IOException {
-    for (long tableId : getTables().getTableIds()) {
-      if (tableId < cursor.tableId()) {
-        continue;
-      }
-      byte[] firstKey =
-          tableId == cursor.tableId() ? cursor.firstKey() : StoreSchema.getFirstSharedKey();
-      List<KeyValueStore.Entry> entries = getTables().scanEntries(tableId, firstKey, maxBytes);
-      if (!entries.isEmpty()) {
-        byte[] lastKey = entries.get(entries.size() - 1).key();
-        Cursor next =
-            new Cursor(cursor.startIndex(), tableId, Arrays.copyOf(lastKey, lastKey.length + 1));
-        return new StateMachine.Chunk(
-            CHUNK_CODEC.encode(new ChunkData(tableId, entries, 0)), CURSOR_CODEC.encode(next));
-      }
-    }
-    ChunkData last = new ChunkData(StoreSchema.PERMANENT_TABLE_ID, List.of(), cursor.startIndex());
-    return new StateMachine.Chunk(CHUNK_CODEC.encode(last), null);
+  @Override
+  public byte[] getResumeCursor(byte[] cursor, long snapshotIndex) {
+    return StoreScanner.getResumeCursor(cursor, snapshotIndex);
   }
 
+  /** It runs on the worker that drops expired tables, which must not see a half-imported one. */
   @Override
   public void writeChunk(byte[] data, Runnable onWritten) {
     worker.submit(
         () -> {
-          ChunkData chunk = CHUNK_CODEC.decode(data);
-          getTables().putEntries(chunk.tableId(), chunk.entries());
-          getSchema().advanceCompleteIndex(chunk.completeIndex());
+          StoreScanner.ChunkData chunk = StoreScanner.CHUNK_CODEC.decode(data);
+          if (chunk.entries().isEmpty()) {
+            getTables().completeImport();
+            getSchema().advanceCompleteIndex(chunk.completeIndex());
+          } else {
+            getTables().importEntries(chunk.tableId(), chunk.entries());
+          }
           loop.execute(onWritten);
         });
   }

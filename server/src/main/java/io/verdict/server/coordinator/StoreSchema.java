@@ -291,9 +291,19 @@ final class StoreSchema {
     }
   }
 
-  /** Returns the lowest key that is copied to other replicas, which excludes the complete index. */
-  static byte[] getFirstSharedKey() {
-    return new byte[] {COMPLETE_INDEX + 1};
+  /**
+   * Returns the first keys of the ranges in which records are copied to other replicas, which
+   * excludes the complete index. The first range holds only the timestamps of {@link
+   * OpenEndedTables}.
+   */
+  static List<byte[]> listRangeStarts() {
+    byte[] lowestDigestKey = Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
+    lowestDigestKey[DIGEST_BYTES] = 1;
+    List<byte[]> starts = new ArrayList<>(List.of(new byte[] {IDEMPOTENCY_KEY}, lowestDigestKey));
+    for (int firstByte = 0x10; firstByte <= 0xF0; firstByte += 0x10) {
+      starts.add(new byte[] {IDEMPOTENCY_KEY, (byte) firstByte});
+    }
+    return starts;
   }
 
   private void bufferWrite(long tableId, byte[] key, byte[] value) {

@@ -55,6 +55,7 @@ final class Election {
   private long scheduledCampaignNanos = -1;
   private long leaderLeaseEndNanos;
   private long abstentionEndNanos;
+  private long graceEndNanos;
   private int postponementCount;
 
   /** Lengthens the timeout while syncs are too slow for an election to complete within it. */
@@ -128,8 +129,11 @@ final class Election {
     leaderlessTermCount = 0;
     postponementCount = 0;
     supportedCandidateId = NO_NODE;
-    leaderLeaseEndNanos = host.getNowNanos() + leaderTimeout.getNanos() * 3 / 4;
-    setCampaignDelay(leaderTimeout.getNanos());
+    long nowNanos = host.getNowNanos();
+    long timeoutNanos =
+        nowNanos < graceEndNanos ? timing.getMaxLeaderTimeoutNanos() : leaderTimeout.getNanos();
+    leaderLeaseEndNanos = nowNanos + timeoutNanos * 3 / 4;
+    setCampaignDelay(timeoutNanos);
   }
 
   /** Starts failover without waiting for the timeout. */
@@ -161,6 +165,9 @@ final class Election {
     postponementCount = 0;
     supportedCandidateId = NO_NODE;
     leaderlessTermCount++;
+    if (replica.getTerm() > 1) {
+      graceEndNanos = host.getNowNanos() + timing.getSuccessorGraceNanos();
+    }
   }
 
   void onLeadershipEnd() {

@@ -91,7 +91,8 @@ final class HandoverPolicy {
     } else if (!log.getCommittedMembership().voters().contains(replica.getMember())
         && log.isMembershipCommitted()) {
       startHandover(leader, NO_NODE, "it is no longer a voter");
-    } else if (impairment != null && (isStall(impairment) || nowNanos >= cooldownEndNanos)) {
+    } else if (impairment != null
+        && (isStall(impairment) || mayDemoteSlowLeader(leader, nowNanos))) {
       startHandover(
           leader,
           follower ->
@@ -101,6 +102,14 @@ final class HandoverPolicy {
     } else if (nowNanos >= cooldownEndNanos) {
       rebalanceLeadership(leader, nowNanos);
     }
+  }
+
+  private boolean mayDemoteSlowLeader(Leader leader, long nowNanos) {
+    // A successor's slow start stays in the measured round trips for as long again.
+    boolean isStarting =
+        replica.getTerm() > 1
+            && nowNanos - leader.getStartNanos() < 2 * timing.getSuccessorGraceNanos();
+    return !isStarting && nowNanos >= cooldownEndNanos;
   }
 
   private static boolean isStall(Impairment impairment) {

@@ -13,6 +13,7 @@ import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
+import io.verdict.protocol.message.RaftMessage.RetainLog;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -272,6 +273,11 @@ public final class RaftHost implements ReplicaHost {
         replica.handleMessage(connection, senderId, groupMessage);
       } else if (message instanceof Append append) {
         connection.send(new ReplicaMissing(append.groupId(), append.term()));
+      }
+    } else if (message instanceof RetainLog request) {
+      RaftReplica replica = replicas.get(request.groupId());
+      if (replica != null) {
+        replica.getRetentionPin().renewPin();
       }
     } else if (message instanceof Heartbeat heartbeat) {
       witness.recordPosition(connection, heartbeat.walPosition());

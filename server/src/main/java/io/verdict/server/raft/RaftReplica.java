@@ -350,8 +350,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   void downloadSnapshot(int sourceId) {
     if (download == null || (download.getSourceId() != sourceId && download.isStalled())) {
-      cancelSnapshotDownload();
-      download = new SnapshotDownload(host, this, sourceId);
+      download = new SnapshotDownload(host, this, sourceId, download);
       host.schedulePoll(this);
     }
   }

@@ -2,6 +2,7 @@ package io.verdict.server.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ final class RetentionPin implements LogReader {
     this.host = host;
     this.replica = replica;
     this.storage = storage;
+    // A download that is in progress has not yet renewed its pin on this process.
+    pinned = !GroupIds.isPartition(replica.getGroupId()) && storage.getBaseIndex() > 0;
+    expiryNanos = host.getNowNanos() + DURATION_NANOS;
   }
 
   void renewPin() {

@@ -4,18 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
+import io.verdict.protocol.message.RaftMessage.RetainLog;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Pulls another replica's oldest snapshot and its external state, one chunk at a time. Both hold
- * only committed data, so the download is independent of terms and survives leader changes.
+ * only committed data, so the download is independent of terms and survives leader changes. If its
+ * source fails, the copy of the external state resumes from the next one.
  */
 final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final byte[] START_CURSOR = {};
+
+  /** The source reads the next chunk while this replica writes the previous one. */
+  private static final int MAX_PENDING_WRITE_COUNT = 2;
 
   private final RaftHost host;
   private final RaftReplica replica;
@@ -27,14 +35,26 @@ final class SnapshotDownload {
   private long requestId;
   private long retryNanos;
   private long progressNanos;
+  private long nextRetainNanos;
+  private int pendingWriteCount;
+  private @Nullable SnapshotChunk latestChunk;
+
+  /** Whether the next request, or the installation, waits for a write. */
   private boolean writing;
+
   private boolean cancelled;
 
-  SnapshotDownload(RaftHost host, RaftReplica replica, int sourceId) {
+  /** Cancels {@code previous}, a download from another source, and takes over its progress. */
+  SnapshotDownload(
+      RaftHost host, RaftReplica replica, int sourceId, @Nullable SnapshotDownload previous) {
     this.host = host;
     this.replica = replica;
     this.log = replica.getReplicaLog();
     this.sourceId = sourceId;
+    if (previous != null) {
+      previous.cancel();
+      cursor = previous.cursor;
+    }
     requestNextChunk();
   }
 
@@ -70,35 +90,65 @@ final class SnapshotDownload {
           groupId,
           new FetchSnapshot(
               groupId, replica.getTerm(), requestId, exportId, snapshotData.size(), cursor));
+      retainPeerLogs(nowNanos);
     }
+  }
+
+  /** A copy can resume only from a replica whose log reaches back to the start of the copy. */
+  private void retainPeerLogs(long nowNanos) {
+    if (log.getStateMachine().getExternalState() != null && nowNanos >= nextRetainNanos) {
+      nextRetainNanos = retryNanos;
+      for (int peerId : replica.getPeerIds()) {
+        if (canResumeFrom(peerId)) {
+          host.sendToNode(peerId, replica.getGroupId(), new RetainLog(replica.getGroupId()));
+        }
+      }
+    }
+  }
+
+  private boolean canResumeFrom(int nodeId) {
+    Connection connection = host.getOpenConnection(nodeId, replica.getGroupId());
+    return connection != null && connection.supportsVersion(Versions.V2);
   }
 
   void handleChunk(SnapshotChunk chunk) {
     if (writing || chunk.requestId() != requestId || completeFromOwnLog(chunk)) {
       return;
     }
+
+    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
     if (chunk.exportId() != exportId) {
       exportId = chunk.exportId();
       snapshotData.reset();
+      cursor =
+          externalState != null && canResumeFrom(sourceId)
+              ? externalState.getResumeCursor(cursor, chunk.snapshotIndex())
+              : START_CURSOR;
     }
-    cursor = chunk.nextCursor();
     writing = true;
     if (snapshotData.size() < chunk.snapshotSizeBytes()) {
       snapshotData.writeBytes(chunk.data());
-      onChunkWritten(chunk);
-    } else {
-      requireNonNull(log.getStateMachine().getExternalState())
-          .writeChunk(chunk.data(), () -> onChunkWritten(chunk));
+      continueAfter(chunk);
+      return;
+    }
+    cursor = chunk.nextCursor();
+    latestChunk = chunk;
+    pendingWriteCount++;
+    requireNonNull(externalState).writeChunk(chunk.data(), this::onChunkWritten);
+    continueAfter(chunk);
+  }
+
+  private void onChunkWritten() {
+    pendingWriteCount--;
+    if (writing && !cancelled) {
+      continueAfter(requireNonNull(latestChunk));
     }
   }
 
-  private void onChunkWritten(SnapshotChunk chunk) {
-    if (cancelled) {
-      return;
-    }
-    if (chunk.last()) {
+  private void continueAfter(SnapshotChunk chunk) {
+    if (chunk.last() && pendingWriteCount == 0) {
       replica.flushExternalState(() -> installSnapshot(chunk));
-    } else {
+    } else if (!chunk.last() && pendingWriteCount < MAX_PENDING_WRITE_COUNT) {
       requestNextChunk();
     }
   }

@@ -77,7 +77,16 @@ public interface StateMachine {
     /** Reads the chunk at {@code cursor}; an empty cursor is the start. */
     void readChunk(byte[] cursor, int maxBytes, Consumer<Chunk> callback);
 
-    /** Merges another replica's chunk. */
+    /**
+     * Returns the cursor at which a copy that has reached {@code cursor} continues from any
+     * replica, to accompany the snapshot at {@code snapshotIndex}. It is empty if the copy must
+     * start again.
+     */
+    default byte[] getResumeCursor(byte[] cursor, long snapshotIndex) {
+      return new byte[0];
+    }
+
+    /** Merges another replica's chunk. Chunks complete in order. */
     void writeChunk(byte[] data, Runnable onWritten);
 
     /** Returns whether so many writes are waiting that a follower must refuse new entries. */

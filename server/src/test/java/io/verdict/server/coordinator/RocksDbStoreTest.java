@@ -51,6 +51,29 @@ class RocksDbStoreTest {
   }
 
   @Test
+  void importMergesRepeatedRangesWithStoredEntriesAndSurvivesReopening() throws IOException {
+    List<Entry> entries = createEntries();
+    store.putEntries(TABLE_ID, entries.subList(0, 100));
+
+    store.importEntries(TABLE_ID, entries.subList(50, 1_000));
+    store.importEntries(TABLE_ID + 1, entries.subList(0, 1));
+    store.importEntries(TABLE_ID, entries.subList(1_000, 1_500));
+    store.importEntries(TABLE_ID, entries.subList(1_200, ENTRY_COUNT));
+    store.completeImport();
+    store.flushWrites();
+    store.importEntries(TABLE_ID + 2, entries);
+    closeStore();
+    openStore();
+
+    assertThat(store.scanEntries(TABLE_ID + 1, new byte[0], Integer.MAX_VALUE)).hasSize(1);
+    assertThat(store.scanEntries(TABLE_ID + 2, new byte[0], 1)).isEmpty();
+    assertThat(store.scanEntries(TABLE_ID, new byte[0], Integer.MAX_VALUE))
+        .usingRecursiveComparison()
+        .isEqualTo(entries);
+    assertThat(directory.resolve("shard-0/import")).doesNotExist();
+  }
+
+  @Test
   void flushedWritesAndDroppedTablesSurviveReopening() throws IOException {
     store.putEntries(TABLE_ID, createEntries());
     store.putEntries(Long.MAX_VALUE, createEntries().subList(0, 1));

@@ -39,6 +39,17 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void successorThatStartsSlowlyIsNotReplaced() {
+    shardLeader.killProcess();
+    scenario.runFor(Duration.ofMillis(100));
+
+    scenario.cluster.nodes.get(2).getProcess().pauseFor(Duration.ofMillis(500));
+
+    scenario.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.cluster.findLeader(1).findReplica(1).getTerm()).isEqualTo(2);
+  }
+
+  @Test
   void commitsResumeWhenAMajorityReturns() {
     scenario.cluster.nodes.subList(1, 4).forEach(node -> node.getProcess().pause());
     scenario.runFor(Duration.ofSeconds(8));
