@@ -17,6 +17,7 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Handle;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The protocol of each admin call. Confined to the event loop. */
 final class AdminCalls {
-  /** How long a cluster description waits for leaders before it reports their absence. */
-  private static final long LEADER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final AdminSession session;
   final KeyCalls keys;
@@ -123,7 +121,8 @@ final class AdminCalls {
   }
 
   void describeCluster(Call<ClusterStatus> call) {
-    long deadlineNanos = loop.getMonotonicNanos() + LEADER_TIMEOUT_NANOS;
+    long deadlineNanos =
+        loop.getMonotonicNanos() + new ClientTiming(view.getTiming()).getControllerSilenceNanos();
     call.runWhen(
         "the controllers",
         () ->

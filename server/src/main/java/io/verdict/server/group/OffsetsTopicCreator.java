@@ -6,8 +6,8 @@ import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.NodeTiming;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +16,6 @@ final class OffsetsTopicCreator {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetsTopicCreator.class);
   private static final int PARTITION_COUNT = 16;
   private static final int REPLICATION_FACTOR = 3;
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Each segment starts with a snapshot of the latest records, so old segments are not needed. */
   private static final String SEGMENT_BYTES = Integer.toString(64 << 20);
@@ -50,7 +49,7 @@ final class OffsetsTopicCreator {
             selectReplicationFactor(cluster.getMetadata()),
             Map.of("segment.bytes", SEGMENT_BYTES, "retention.bytes", SEGMENT_BYTES)),
         /* validateOnly= */ false,
-        TIMEOUT_NANOS,
+        new NodeTiming(cluster.getTiming()).getDelegatedRequestTimeoutNanos(),
         response -> {
           isRequestPending = false;
           ErrorCode error = response.error();

@@ -12,6 +12,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.server.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,11 +42,10 @@ import org.slf4j.LoggerFactory;
 public final class StartupCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop;
+  private final NodeTiming timing;
   private final DataDirectory directory;
   private final WitnessStore witnesses;
   private final Worker worker;
@@ -72,7 +72,9 @@ public final class StartupCheck {
       WitnessStore witnesses,
       Worker worker,
       List<Controller> controllers,
-      int shardCount) {
+      int shardCount,
+      NodeTiming timing) {
+    this.timing = timing;
     this.loop = loop;
     this.directory = directory;
     this.witnesses = witnesses;
@@ -147,7 +149,7 @@ public final class StartupCheck {
       storeFounding(new Founding(clusterId, shardCount, members));
     }
     boolean witnessesHeard =
-        loop.getActiveNanos() - startNanos >= WITNESS_TIMEOUT_NANOS
+        loop.getActiveNanos() - startNanos >= timing.getWitnessTimeoutNanos()
             || queries.values().stream().allMatch(query -> query.answeredBy != null || query.down);
     Founding majorityFounding = findMajorityFounding();
     if (!complete && majorityFounding != null && witnessesHeard) {
@@ -228,7 +230,7 @@ public final class StartupCheck {
 
     void sendIfNeeded() {
       if (connection != null) {
-        if (loop.getActiveNanos() - sendNanos > CONNECTION_TIMEOUT_NANOS) {
+        if (loop.getActiveNanos() - sendNanos > timing.getStartupConnectionTimeoutNanos()) {
           close();
         }
       } else if (answeredBy == null || reportedFounding == null) {

@@ -13,6 +13,7 @@ import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
@@ -22,7 +23,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardClient {
 
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_PENDING_REQUESTS = 50_000;
 
   /** The partitions of a Kafka transaction inquire, because EndTxn does not name them. */
@@ -142,7 +141,11 @@ final class ShardClient {
     }
     RequestTable.Request<ArrayDeque<Waiter>> earlier = requests.getRequest(key);
     ArrayDeque<Waiter> waiters = earlier == null ? new ArrayDeque<>(1) : earlier.state;
-    waiters.add(new Waiter(loop.getMonotonicNanos() + TIMEOUT_NANOS, callback));
+    waiters.add(
+        new Waiter(
+            loop.getMonotonicNanos()
+                + new NodeTiming(cluster.getTiming()).getDelegatedRequestTimeoutNanos(),
+            callback));
     pendingCount++;
     requests.addRequest(key, GroupIds.getShardGroupId(shard), message, waiters);
   }

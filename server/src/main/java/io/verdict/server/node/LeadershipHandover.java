@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.server.controller.BrokerRegistration;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Moves a node's leaderships to other nodes before it exits. */
 final class LeadershipHandover {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private LeadershipHandover() {}
@@ -19,8 +19,13 @@ final class LeadershipHandover {
     return CompletableFuture.allOf(
             loops.stream().map(LeadershipHandover::startHandover).toArray(CompletableFuture[]::new))
         .thenApply(unused -> true)
-        .completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .completeOnTimeout(false, getTimeout(loops.get(0)).toMillis(), TimeUnit.MILLISECONDS)
         .join();
+  }
+
+  private static Duration getTimeout(NodeLoop loop) {
+    return Duration.ofNanos(
+        new NodeTiming(loop.context().cluster().getTiming()).getHandoverTimeoutNanos());
   }
 
   private static CompletableFuture<Void> startHandover(NodeLoop nodeLoop) {
@@ -33,7 +38,8 @@ final class LeadershipHandover {
           if (registration == null) {
             partitionsMoved.complete(null);
           } else {
-            registration.prepareShutdown(TIMEOUT, () -> partitionsMoved.complete(null));
+            registration.prepareShutdown(
+                getTimeout(nodeLoop), () -> partitionsMoved.complete(null));
           }
           loop.scheduleRepeating(
               POLL_INTERVAL.toNanos(),

@@ -8,6 +8,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.routing.TunnelAcceptor;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.BrokerNode;
 import io.verdict.server.controller.BrokerRegistration;
@@ -139,7 +140,8 @@ public final class Node {
             witnesses,
             identityWorker,
             config.controllers(),
-            config.shardCount());
+            config.shardCount(),
+            new NodeTiming(config.timing()));
     environment
         .network()
         .listen(

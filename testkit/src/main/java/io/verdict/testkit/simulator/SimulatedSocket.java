@@ -84,7 +84,8 @@ public final class SimulatedSocket {
     SimulatedNetwork.Listener listener = simulator.getNetwork().findListener(address);
     Acceptor acceptor = simulator.getNetwork().socketAcceptors.get(address);
     if (listener == null || acceptor == null) {
-      new SimulatedStream(simulator, output.targetHost, output.sourceHost)
+      new SimulatedStream(
+              simulator, /* sourceHost= */ output.targetHost, /* targetHost= */ output.sourceHost)
           .sendPacket(() -> loop.addNetworkEvent(this::close));
       return;
     }

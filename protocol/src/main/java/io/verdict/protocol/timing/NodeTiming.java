@@ -1,0 +1,25 @@
+package io.verdict.protocol.timing;
+
+/** The timeouts of a node's start and stop, and of the requests that it makes for Kafka clients. */
+public record NodeTiming(Timing timing) {
+
+  /** Returns how long a starting node waits for its witnesses: a TLS handshake and a query. */
+  public long getWitnessTimeoutNanos() {
+    return 5 * timing.getResponseNanos();
+  }
+
+  /** Returns how long a starting node keeps a connection on which its query is unanswered. */
+  public long getStartupConnectionTimeoutNanos() {
+    return 2 * getWitnessTimeoutNanos();
+  }
+
+  /** Returns how long a stopping node waits for its leaderships to move, through an election. */
+  public long getHandoverTimeoutNanos() {
+    return 6 * timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long a broker waits for the controllers before it has a Kafka client retry. */
+  public long getDelegatedRequestTimeoutNanos() {
+    return 10 * timing.getDurableResponseNanos();
+  }
+}
