@@ -191,6 +191,7 @@ public record Workload(
   String computeDigest() {
     Map<String, String> sharedEntries = new TreeMap<>(entries);
     sharedEntries.keySet().removeIf(key -> key.startsWith(CLIENT_PROPERTY_PREFIX));
+    sharedEntries.remove("start.time");
     return Hashing.sha256().hashUnencodedChars(sharedEntries.toString()).toString();
   }
 
