@@ -97,6 +97,11 @@ public final class Codec<T> {
     return type.cast(value);
   }
 
+  /** Decodes the start of {@code source}, and ignores the bytes after it. */
+  public T decodePrefix(byte[] source) {
+    return type.cast(Objects.requireNonNull(format.read(new ByteReader(source, 0, source.length))));
+  }
+
   /** Returns one line for each record, enum and sealed interface in the format, sorted by name. */
   public String describeSchema() {
     Map<String, String> definitions = new TreeMap<>();

@@ -22,7 +22,7 @@ public sealed interface TraceMessage extends Message {
    * A transaction has reached a stage.
    *
    * @param transactionHash identifies the transaction in every process
-   * @param groupId the partition, or {@link #NO_GROUP}
+   * @param groupId the partition, a vote's part index, or {@link #NO_GROUP}
    * @param pacingNanos how long the thread's event loop waited before this iteration
    * @param value as its stage describes
    */
@@ -46,9 +46,8 @@ public sealed interface TraceMessage extends Message {
     WRITE_AT_GATEWAY,
     WRITE_RECEIVED,
     WRITE_DURABLE,
-    /** A producer's commit request, or a partition's vote. */
-    COMMIT_SENT,
-    COMMIT_RECEIVED,
+    VOTE_SENT,
+    VOTE_RECEIVED,
     KEY_CHECKED,
     DECIDED,
     /** The load generator has the answer. The value is the checkout id. */

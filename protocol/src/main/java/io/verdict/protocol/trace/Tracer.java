@@ -2,8 +2,9 @@ package io.verdict.protocol.trace;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
-import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.message.TraceMessage.Stage;
@@ -68,10 +69,10 @@ public final class Tracer {
     if (samplingPeriod == 0) {
       return;
     }
-    if (message instanceof Write write) {
-      recordStage(Stage.WRITE_SENT, write.transactionId(), write.groupId());
-    } else if (message instanceof CommitTransaction commit) {
-      recordStage(Stage.COMMIT_SENT, commit.transactionId());
+    if (message instanceof Forward forward) {
+      recordForward(Stage.WRITE_SENT, forward);
+    } else if (message instanceof WriteVote vote) {
+      recordStage(Stage.VOTE_SENT, vote.transactionId(), vote.part().index());
     } else if (message instanceof PushOutcome push) {
       recordStage(Stage.PUSH_SENT, push.transactionId(), push.groupId());
     }
@@ -83,8 +84,10 @@ public final class Tracer {
     }
     if (message instanceof Write write) {
       recordStage(Stage.WRITE_RECEIVED, write.transactionId(), write.groupId());
-    } else if (message instanceof CommitTransaction commit) {
-      recordStage(Stage.COMMIT_RECEIVED, commit.transactionId());
+    } else if (message instanceof Forward forward) {
+      recordForward(Stage.WRITE_AT_GATEWAY, forward);
+    } else if (message instanceof WriteVote vote) {
+      recordStage(Stage.VOTE_RECEIVED, vote.transactionId(), vote.part().index());
     } else if (message instanceof PushOutcome push) {
       recordStage(Stage.PUSH_RECEIVED, push.transactionId(), push.groupId());
     }
@@ -134,6 +137,13 @@ public final class Tracer {
   public static void recordPacing(long waitNanos) {
     if (samplingPeriod != 0) {
       PACING_NANOS.get()[0] = waitNanos;
+    }
+  }
+
+  private static void recordForward(Stage stage, Forward forward) {
+    WritePrefix write = WritePrefix.decodeWrite(forward.message());
+    if (write != null) {
+      recordStage(stage, write.transactionId(), write.groupId());
     }
   }
 

@@ -2,9 +2,14 @@ package io.verdict.protocol.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.message.TraceMessage.TraceEvent;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,18 @@ class TracerTest {
     assertThat(Tracer.takeEvents(10)).isEmpty();
     Tracer.recordOffset(Stage.READABLE, 7, 1_000);
     assertThat(Tracer.takeEvents(10)).map(TraceEvent::transactionHash).isEqualTo(hashes);
+  }
+
+  @Test
+  void findsTheTransactionOfAForwardedWrite() {
+    Write write = new Write(300, new TransactionId(1L << 60, 2, 3, 4), 5, 5, 6, new byte[100]);
+    byte[] encoded =
+        MessageCodec.INSTANCE.encode(new VotingWrite(write, new CommitPart(0, 1, new byte[9])));
+
+    assertThat(WritePrefix.decodeWrite(encoded).transactionId()).isEqualTo(write.transactionId());
+    assertThat(WritePrefix.decodeWrite(MessageCodec.INSTANCE.encode(write)).groupId())
+        .isEqualTo(300);
+    assertThat(WritePrefix.decodeWrite(Arrays.copyOf(encoded, 5))).isNull();
   }
 
   @Test

@@ -23,8 +23,8 @@ final class CriticalPath {
     TO_GATEWAY,
     TO_PARTITION,
     PARTITION_REPLICATION,
-    ACKNOWLEDGEMENT,
-    COMMIT_RESENDS,
+    VOTE_PACING,
+    VOTE_RESENDS,
     TO_SHARD,
     KEY_LOOKUP,
     SHARD_REPLICATION,
@@ -78,13 +78,13 @@ final class CriticalPath {
       addSegment(Segment.PUSH_PACING, findLast(Stage.DECIDED, NO_GROUP));
     }
     addSegment(Segment.SHARD_REPLICATION, findLast(Stage.KEY_CHECKED, NO_GROUP));
-    addSegment(Segment.KEY_LOOKUP, findLast(Stage.COMMIT_RECEIVED, NO_GROUP));
-    TraceEvent request = findLast(Stage.COMMIT_SENT, NO_GROUP);
-    addSegment(Segment.TO_SHARD, request);
-    int voterGroupId = request == null ? NO_GROUP : request.groupId();
-    addSegment(Segment.COMMIT_RESENDS, findFirst(Stage.COMMIT_SENT, voterGroupId));
-    TraceEvent write = findLast(Stage.WRITE_DURABLE, voterGroupId);
-    addSegment(Segment.ACKNOWLEDGEMENT, write);
+    TraceEvent lastVote = findLast(Stage.VOTE_RECEIVED, NO_GROUP);
+    addSegment(Segment.KEY_LOOKUP, lastVote);
+    int partIndex = lastVote == null ? NO_GROUP : lastVote.groupId();
+    addSegment(Segment.TO_SHARD, findLast(Stage.VOTE_SENT, partIndex));
+    addSegment(Segment.VOTE_RESENDS, findFirst(Stage.VOTE_SENT, partIndex));
+    TraceEvent write = findLast(Stage.WRITE_DURABLE, NO_GROUP, cursorNanos);
+    addSegment(Segment.VOTE_PACING, write);
     addWriteSegments(write == null ? NO_GROUP : write.groupId());
     // A flush sends its writes before the commit call.
     moveCursor(Segment.CLIENT_QUEUE, Math.min(callNanos, cursorNanos), 0);
@@ -131,18 +131,23 @@ final class CriticalPath {
   }
 
   private @Nullable TraceEvent findFirst(Stage stage, int groupId) {
-    return selectEvents(stage, groupId).findFirst().orElse(null);
+    return selectEvents(stage, groupId, cursorNanos + CLOCK_TOLERANCE_NANOS)
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable TraceEvent findLast(Stage stage, int groupId) {
-    return Streams.findLast(selectEvents(stage, groupId)).orElse(null);
+    return findLast(stage, groupId, cursorNanos + CLOCK_TOLERANCE_NANOS);
   }
 
-  /** Selects the events up to the cursor; {@code NO_GROUP} matches every partition. */
-  private Stream<TraceEvent> selectEvents(Stage stage, int groupId) {
+  private @Nullable TraceEvent findLast(Stage stage, int groupId, long maxNanos) {
+    return Streams.findLast(selectEvents(stage, groupId, maxNanos)).orElse(null);
+  }
+
+  /** {@code NO_GROUP} matches every partition. */
+  private Stream<TraceEvent> selectEvents(Stage stage, int groupId, long maxNanos) {
     return events.stream()
-        .filter(
-            event -> event.stage() == stage && (groupId == NO_GROUP || event.groupId() == groupId))
-        .filter(event -> event.timeNanos() <= cursorNanos + CLOCK_TOLERANCE_NANOS);
+        .filter(event -> event.stage() == stage && event.timeNanos() <= maxNanos)
+        .filter(event -> groupId == NO_GROUP || event.groupId() == groupId);
   }
 }

@@ -26,8 +26,8 @@ class CriticalPathTest {
               createEvent(Stage.WRITE_SENT, SLOW_WRITE, 6),
               createEvent(Stage.WRITE_RECEIVED, SLOW_WRITE, 10),
               createEvent(Stage.WRITE_DURABLE, SLOW_WRITE, 15),
-              createEvent(Stage.COMMIT_SENT, TraceEvent.NO_GROUP, 21),
-              createEvent(Stage.COMMIT_RECEIVED, TraceEvent.NO_GROUP, 28),
+              createEvent(Stage.VOTE_SENT, 0, 21),
+              createEvent(Stage.VOTE_RECEIVED, 0, 28),
               createEvent(Stage.KEY_CHECKED, TraceEvent.NO_GROUP, 36),
               createEvent(Stage.DECIDED, TraceEvent.NO_GROUP, 45),
               createEvent(Stage.PUSH_SENT, SLOW_READ, 55),
@@ -40,7 +40,7 @@ class CriticalPathTest {
     assertThat(describePath())
         .isEqualTo(
             "APPLICATION_QUEUE=1 CLIENT_QUEUE=2 WRITE_RESENDS=3 TO_PARTITION=4"
-                + " PARTITION_REPLICATION=5 ACKNOWLEDGEMENT=6 TO_SHARD=7 KEY_LOOKUP=8"
+                + " PARTITION_REPLICATION=5 VOTE_PACING=6 TO_SHARD=7 KEY_LOOKUP=8"
                 + " SHARD_REPLICATION=9 PUSH_PACING=10 PUSH=11 EARLIER_TRANSACTIONS=12"
                 + " FETCH_WAIT=13 FETCH_RESPONSE=14");
   }
