@@ -189,3 +189,15 @@ tests:
           - exp_labels: {job: verdict, node: "2", peer: "7", severity: warning}
             exp_annotations:
               summary: The link between nodes 2 and 7 has failed.
+  - interval: 1m
+    input_series:
+      - series: 'verdict_key_store_remaining_seconds{job="verdict",instance="n1"}'
+        values: 1296000x20 1123200x30
+    alert_rule_test:
+      - {eval_time: 30m, alertname: VerdictKeyStoreFilling}
+      - eval_time: 40m
+        alertname: VerdictKeyStoreFilling
+        exp_alerts:
+          - exp_labels: {job: verdict, instance: n1, severity: warning}
+            exp_annotations:
+              summary: Idempotency keys will fill the controller's disk within 14 days.

@@ -72,6 +72,9 @@ arithmetic, at 2 µs per table and lookup:
 | Doubling spans of time | 10 | After an idle year, a busy week is in one table, and none of it can be freed. |
 | **Doubling sizes** | 15 per shard | Chosen. The newest table has at most half of the keys. |
 
+355,819 keys took 45.5 bytes each, up from 39.4, because each names its transaction and producer ids are now random. A
+controller whose 1 GB tmpfs had no free byte was restarted with a retention, and its store shrank from 17 MB to 1 MB.
+
 The creation time is sent as an age. A replicated horizon date was the first plan: it has to be monotonic, so one leader
 whose clock is a year ahead would block every such commit for a year. The reported date is the caller's clock minus the
 stored age. Log time stops while a shard has no leader, so downtime moves that date later, which is the safe direction.

@@ -29,6 +29,10 @@ old id's epoch first, and the ordered propagation of epoch changes makes that a 
 
 A leader of version 1 counts up from the highest id, which must still fit a Kafka producer id. That is the last row.
 
+`CommitBurstMeasurement` ran three times on each of 527eec6 and 66b96bc, alternately, on a busy machine. The second commit
+adds random ids and permanent keys together. Over 15 warm rounds, 120,000 keyed commits took a median of 306 ms (268 to 391)
+before and 314 ms (271 to 381) after. That covers the shards only, with a small store.
+
 ## Lost outcomes
 
 A loss is one log entry, which closes every epoch. A closed epoch already stores the index that closed it, so "undecided,
@@ -53,6 +57,6 @@ The marker is in the backup, not added by the restore, so copying a backup by ha
 ## Mistakes
 
 - A client that outlived the restore kept the metadata version of the lost history, applied the new history's deltas
-  to it, and halted.
+  to it, and halted. A client that has lost every metadata source now starts again from a snapshot.
 - The `Unknown` of a call with a creation time first had a fresh key handle. Resolving it, as applications do, would
   have closed the key and answered `ABORTED`. This was found by reading; the handle is now backdated.

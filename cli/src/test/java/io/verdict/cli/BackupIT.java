@@ -8,7 +8,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.net.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -107,10 +110,13 @@ class BackupIT {
   void refusesRunningIncompleteDamagedAndInconsistentBackups() throws Exception {
     assertThat(createBackup(1).error()).contains("in use");
     Path witnesses = getDataDirectory(2).resolve("witnesses");
-    await()
-        .until(
-            () ->
-                Files.exists(witnesses) && Files.exists(getDataDirectory(1).resolve("witnesses")));
+    // A node stores a new peer's address up to 1 s after they connect.
+    byte[] brokerAddress =
+        Codec.of(Address.class)
+            .encode(cluster.processes().getNode(2).config().advertisedListener());
+    Path controllerWitnesses = getDataDirectory(1).resolve("witnesses");
+    await().until(() -> Files.exists(witnesses) && Files.exists(controllerWitnesses));
+    await().until(() -> Bytes.indexOf(Files.readAllBytes(controllerWitnesses), brokerAddress) >= 0);
     cluster.processes().getNode(1).killProcess();
     assertThat(createBackup(1).exitCode()).isZero();
     assertThat(createBackup(1).error()).contains("is not empty");

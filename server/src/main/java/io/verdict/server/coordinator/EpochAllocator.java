@@ -2,7 +2,6 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.coordinator.StoreSchema.EpochId;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ record EpochAllocator(
 
   /** Returns an id that is not {@link #isInUse}. The caller checks that the store lacks it too. */
   long drawProducerId(OpenProducer request) {
-    boolean isWide = !isKafkaProducer(request) && metadata.getClusterVersion() >= Versions.V2;
+    boolean isWide = !isKafkaProducer(request) && state.getTimeline().hasClusterVersion2(metadata);
     long idCount = (isWide ? NATIVE_ID_LIMIT : KAFKA_ID_LIMIT) - MIN_ID;
     long producerId;
     do {

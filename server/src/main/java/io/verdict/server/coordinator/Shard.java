@@ -5,7 +5,6 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.LogReader;
@@ -144,10 +143,7 @@ final class Shard implements StateMachine {
         logTimeMillis = StateLogEntry.decodePayload(entry.payload()).logTimeMillis();
       }
     }
-    // The metadata log may have lost its majority too, so the shard's own log also shows the
-    // version.
-    if (state.getTimeline().isEmpty()
-        && context.cluster().getMetadata().getClusterVersion() < Versions.V2) {
+    if (!state.getTimeline().hasClusterVersion2(context.cluster().getMetadata())) {
       return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
           .encodePayload();
     }

@@ -47,8 +47,9 @@ final class ShardStore implements StateMachine.ExternalState {
   /** The writes that wait on the heap for disk space. Set by the worker. */
   private volatile int deferredWriteCount;
 
-  /** Set by the maintenance worker after each flush. */
+  // Set by the workers.
   private volatile long storedBytes;
+  private volatile int measuredTableCount;
 
   private int pendingQueryCount;
   private long appliedIndex;
@@ -247,6 +248,11 @@ final class ShardStore implements StateMachine.ExternalState {
       queryCallbacks.add(query.readValue(schema));
     }
     schema.clearReadCache();
+    // A full disk allows no flush, and its operator waits for the effect of a dropped table.
+    if (submitted.getOperationCount() == 0
+        && getTables().getTableIds().size() < measuredTableCount) {
+      measureStoredBytes();
+    }
     loop.execute(() -> completeBatch(submitted, keyRecords, queryCallbacks));
   }
 
@@ -317,11 +323,13 @@ final class ShardStore implements StateMachine.ExternalState {
   }
 
   private void measureStoredBytes() throws IOException {
+    List<Long> tableIds = getTables().getTableIds();
     long byteCount = 0;
-    for (long tableId : getTables().getTableIds()) {
+    for (long tableId : tableIds) {
       byteCount += getTables().getTableBytes(tableId);
     }
     storedBytes = byteCount;
+    measuredTableCount = tableIds.size();
   }
 
   private StoreSchema getSchema() {

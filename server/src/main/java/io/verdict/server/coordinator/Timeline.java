@@ -1,6 +1,8 @@
 package io.verdict.server.coordinator;
 
 import com.google.common.collect.Lists;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.LostInterval;
@@ -59,6 +61,14 @@ final class Timeline {
   /** Returns false once the log holds a record of cluster version 2. */
   boolean isEmpty() {
     return wallClockMillis == 0 && losses.isEmpty();
+  }
+
+  /**
+   * Also true while a restarted node has no metadata yet, or the metadata log has lost its
+   * majority.
+   */
+  boolean hasClusterVersion2(ClusterMetadata metadata) {
+    return !isEmpty() || metadata.getClusterVersion() >= Versions.V2;
   }
 
   void setWallClock(long millis) {
