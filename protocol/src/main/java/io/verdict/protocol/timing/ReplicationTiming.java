@@ -91,4 +91,9 @@ public record ReplicationTiming(Timing timing) {
   public long getDiskTimeoutNanos() {
     return 3 * timing.getDiskStallNanos() + timing.getResponseNanos();
   }
+
+  /** Returns by how much one loop's reports may trail another's, which covers a reconnection. */
+  public long getReportSkewNanos() {
+    return getReportIntervalNanos() + getBrokerTimeoutNanos();
+  }
 }

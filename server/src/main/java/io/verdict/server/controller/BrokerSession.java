@@ -4,6 +4,7 @@ import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -48,5 +49,14 @@ final class BrokerSession {
   /** Returns whether the broker is fit to lead by its own account. */
   boolean isHealthy() {
     return isUp() && !heartbeat.diskImpaired() && !heartbeat.shuttingDown();
+  }
+
+  /** Returns the time between the oldest and the newest of the loops' latest reports. */
+  long getReportSkewNanos() {
+    LongSummaryStatistics times =
+        reportsByLoopIndex.values().stream()
+            .mapToLong(ReceivedReport::receiveNanos)
+            .summaryStatistics();
+    return times.getCount() == 0 ? 0 : times.getMax() - times.getMin();
   }
 }

@@ -80,6 +80,10 @@ final class ImpairmentDetector {
     if (nowNanos - session.upSinceNanos < timing.getSettleNanos()) {
       return null;
     }
+    // No peer probes a loop without partitions, but it serves a share of the clients.
+    if (session.getReportSkewNanos() > timing.getReportSkewNanos()) {
+      return new Symptom(Cause.UNRESPONSIVE, "one of its event loops has stopped reporting");
+    }
     int nodeId = session.identity.nodeId();
     Symptom silence = evidence.findSilence(nodeId);
     long silenceNanos = session.service.updateSilence(silence != null, nowNanos);

@@ -48,7 +48,7 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
     TransactionId id =
         KafkaProducerId.decodeId(data.producerId())
             .toTransactionId(data.producerEpoch(), shardCount);
-    if (broker == null) {
+    if (broker == null || loop.coordinators.shouldRedirect(loop.getContext().identity().nodeId())) {
       sendError(request, Errors.NOT_COORDINATOR);
     } else if (!Limits.isValidKey(data.transactionalId())
         || id.shard() != Shards.getHomeShard(data.transactionalId(), shardCount)) {

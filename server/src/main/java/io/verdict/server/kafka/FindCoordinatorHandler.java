@@ -3,13 +3,11 @@ package io.verdict.server.kafka;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.transaction.Limits;
-import java.util.List;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
-import org.jspecify.annotations.Nullable;
 
 /** Names the broker for a group or a transactional id. Any broker can serve the latter. */
 final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestData> {
@@ -63,7 +61,7 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
     } else if (keyType != CoordinatorType.TRANSACTION.id()) {
       return createError(Errors.INVALID_REQUEST, "keyType=" + keyType + " is not supported");
     } else if (Limits.isValidKey(key)) {
-      broker = selectLiveBroker(key);
+      broker = loop.coordinators.selectBroker(key);
     } else {
       return createError(
           Errors.INVALID_REQUEST,
@@ -77,15 +75,6 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
         .setNodeId(broker.nodeId())
         .setHost(broker.address().host())
         .setPort(broker.address().port());
-  }
-
-  private @Nullable BrokerMetadata selectLiveBroker(String key) {
-    List<BrokerMetadata> live =
-        loop.getMetadata().getBrokers().stream().filter(BrokerMetadata::alive).toList();
-    List<BrokerMetadata> serving =
-        live.stream().filter(broker -> loop.getMetadata().isInService(broker.nodeId())).toList();
-    List<BrokerMetadata> brokers = serving.isEmpty() ? live : serving;
-    return brokers.isEmpty() ? null : brokers.get(Math.floorMod(key.hashCode(), brokers.size()));
   }
 
   private static Coordinator createError(Errors error, String message) {

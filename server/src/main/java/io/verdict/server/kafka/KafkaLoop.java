@@ -26,6 +26,7 @@ public final class KafkaLoop {
   final PartitionWatcher watcher;
   final ShardClient shards;
   final PauseDetector pauses;
+  final TransactionCoordinators coordinators;
   final BrokerFailureNotifier failureNotifier;
 
   private final LoopContext context;
@@ -48,6 +49,7 @@ public final class KafkaLoop {
     }
     this.watcher = new PartitionWatcher(this);
     this.shards = new ShardClient(context);
+    this.coordinators = new TransactionCoordinators(context.cluster().getMetadata());
     this.pauses = new PauseDetector(context);
     this.failureNotifier = new BrokerFailureNotifier(context);
   }

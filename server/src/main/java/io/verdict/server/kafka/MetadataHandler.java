@@ -138,11 +138,10 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
    * administration, and this one is preferred because the client can reach it.
    */
   static int selectAdminBroker(KafkaLoop loop) {
-    BrokerMetadata self = loop.getMetadata().getBroker(loop.getContext().identity().nodeId());
-    return self != null && self.alive()
-        ? self.nodeId()
-        : loop.getMetadata().getBrokers().stream()
-            .filter(BrokerMetadata::alive)
+    int nodeId = loop.getContext().identity().nodeId();
+    return loop.getMetadata().isInService(nodeId)
+        ? nodeId
+        : loop.coordinators.getCandidates().stream()
             .mapToInt(BrokerMetadata::nodeId)
             .min()
             .orElse(-1);

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 /**
  * The brokers and leaders that this node may name to a Kafka client.
  *
- * @param hiddenBrokerIds unresponsive brokers that lead nothing; a client that asked one of them
- *     for metadata would wait for its request timeout
+ * @param hiddenBrokerIds demoted brokers that lead nothing; a client that asked one of them for
+ *     metadata could wait until its request timeout
  * @param cutOffGroupIds partitions that may have a leader which this node cannot hear of
  */
 record Reachability(
@@ -65,7 +65,7 @@ record Reachability(
   private static Set<Integer> listHiddenBrokers(ClusterMetadata metadata) {
     Set<Integer> nodeIds = new HashSet<>();
     for (Impairment impairment : metadata.getImpairments()) {
-      if (impairment.demoted() && impairment.cause() == Impairment.Cause.UNRESPONSIVE) {
+      if (impairment.demoted() && impairment.cause() != Impairment.Cause.DISK) {
         nodeIds.add(impairment.nodeId());
       }
     }

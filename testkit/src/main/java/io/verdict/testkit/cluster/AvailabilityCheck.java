@@ -12,6 +12,9 @@ final class AvailabilityCheck {
   /** The limit of promises 1 and 2, which opens and deliveries must meet too. */
   private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
 
+  /** For an open and a commit together. */
+  private static final Duration KAFKA_TIME_LIMIT = TIME_LIMIT.multipliedBy(2);
+
   private static final int ROUND_COUNT = 5;
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
   private static final int TRANSACTION_TIMEOUT_MILLIS = 10_000;
@@ -51,8 +54,7 @@ final class AvailabilityCheck {
       check.runRound();
       check.context.simulator.runFor(ROUND_INTERVAL);
     }
-    check.checkDelivery(
-        simulation.kafka.startReader(), check.commitCheckout(check.runningProducer));
+    check.checkNewReader();
     check.failure.endFault();
   }
 
@@ -61,8 +63,9 @@ final class AvailabilityCheck {
     List<Runnable> probes =
         new ArrayList<>(
             List.of(
-                () -> checkDelivery(runningReader, commitCheckout(runningProducer)),
+                () -> checkDelivery(commitCheckout(runningProducer)),
                 this::checkNewProducer,
+                this::checkKafkaProducer,
                 this::checkResolution));
     Collections.rotate(probes, context.random.nextInt(probes.size()));
     probes.forEach(Runnable::run);
@@ -72,8 +75,23 @@ final class AvailabilityCheck {
     SimulatedProducer producer = createProducer(FIRST_PRODUCER_NUMBER + context.random.nextInt(3));
     failure.addClient(producer.process);
     waitUntil(producer + " opens", producer::isOpen);
-    checkDelivery(runningReader, commitCheckout(producer));
+    checkDelivery(commitCheckout(producer));
     producer.killProcess();
+  }
+
+  private void checkKafkaProducer() {
+    KafkaWorkload kafka = simulation.kafka;
+    TransactionalKafkaProducer producer =
+        new TransactionalKafkaProducer(context, kafka, kafka.allocateNumber(), 0);
+    runUntilCommitted(producer);
+    context.waitUntil(
+        "a new Kafka producer commits during " + failure, KAFKA_TIME_LIMIT, producer::hasCommitted);
+  }
+
+  private static void runUntilCommitted(TransactionalKafkaProducer producer) {
+    if (!producer.hasCommitted()) {
+      producer.runStep(() -> runUntilCommitted(producer));
+    }
   }
 
   /** Resolves an abandoned transaction, which the next delivery must then pass, and its key. */
@@ -92,12 +110,22 @@ final class AvailabilityCheck {
     return attempt.checkout;
   }
 
-  private void checkDelivery(KafkaReader reader, Checkout checkout) {
+  /** A backlog takes time in proportion to its size, so the limit applies to each advance. */
+  private void checkNewReader() {
+    KafkaReader reader = simulation.kafka.startReader();
+    while (!reader.hasReachedEnd(cluster)) {
+      var positions = reader.getLaggingPositions(cluster).entrySet();
+      waitUntil(
+          "a new Kafka consumer advances in every partition",
+          () -> Collections.disjoint(positions, reader.getLaggingPositions(cluster).entrySet()));
+    }
+  }
+
+  private void checkDelivery(Checkout checkout) {
     int recordCount = simulation.workload.listPermanentPartitions().size();
     waitUntil(
-        "a %s Kafka consumer receives checkout %d"
-            .formatted(reader.equals(runningReader) ? "running" : "new", checkout.id),
-        () -> reader.countRecords(checkout.id) == recordCount);
+        "a Kafka consumer receives checkout " + checkout.id,
+        () -> runningReader.countRecords(checkout.id) == recordCount);
   }
 
   private CheckoutAttempt startAttempt(

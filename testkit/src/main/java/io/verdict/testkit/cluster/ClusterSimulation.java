@@ -33,7 +33,7 @@ public final class ClusterSimulation {
 
   private static final double AUDIT_PROBABILITY = 0.2;
   private static final double KAFKA_PROBABILITY = 0.5;
-  private static final double PARTIAL_FAILURE_PROBABILITY = 0;
+  private static final double PARTIAL_FAILURE_PROBABILITY = 0.3;
 
   final RunContext context;
   final SimulatedCluster cluster;

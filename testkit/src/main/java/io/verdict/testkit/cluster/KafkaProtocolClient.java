@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ final class KafkaProtocolClient {
   private final Map<Integer, KafkaClientConnection> connectionsByNodeId = new HashMap<>();
   private final Map<TopicPartition, MetadataResponsePartition> partitions = new HashMap<>();
   private final Map<String, Integer> coordinatorIdsByKey = new HashMap<>();
+  private final List<Integer> listedBrokerIds = new ArrayList<>();
   private boolean isRefreshing;
 
   KafkaProtocolClient(RunContext context, SimulatedCluster cluster, String host, boolean isJava) {
@@ -74,7 +76,9 @@ final class KafkaProtocolClient {
   }
 
   int drawBrokerId() {
-    return context.drawElement(cluster.brokers).getNodeId();
+    return listedBrokerIds.isEmpty()
+        ? context.drawElement(cluster.brokers).getNodeId()
+        : context.drawElement(listedBrokerIds);
   }
 
   /** Returns {@link #NO_NODE}, and refreshes the metadata, if the leader is unknown. */
@@ -167,14 +171,19 @@ final class KafkaProtocolClient {
       return;
     }
     isRefreshing = true;
+    int nodeId = drawBrokerId();
     sendToNode(
-        drawBrokerId(),
+        nodeId,
         new MetadataRequestData()
             .setTopics(MetadataRequest.convertToMetadataRequestTopic(Topics.PERMANENT))
             .setAllowAutoTopicCreation(false),
         (error, response) -> {
           isRefreshing = false;
+          // Once every listed broker has failed, it uses the bootstrap servers again.
+          listedBrokerIds.remove((Integer) nodeId);
           if (response instanceof MetadataResponse metadata) {
+            listedBrokerIds.clear();
+            metadata.data().brokers().forEach(broker -> listedBrokerIds.add(broker.nodeId()));
             for (var topic : metadata.data().topics()) {
               for (MetadataResponsePartition partition : topic.partitions()) {
                 partitions.merge(

@@ -58,6 +58,12 @@ final class KafkaReader {
   }
 
   boolean hasReachedEnd(SimulatedCluster cluster) {
+    return getLaggingPositions(cluster).isEmpty();
+  }
+
+  /** Returns the positions that are below the log end offset of their partition's leader. */
+  Map<TopicPartition, Long> getLaggingPositions(SimulatedCluster cluster) {
+    Map<TopicPartition, Long> lagging = new HashMap<>();
     for (Map.Entry<TopicPartition, Long> position : positions.entrySet()) {
       TopicMetadata topic =
           requireNonNull(cluster.getMetadata().getTopic(position.getKey().topic()));
@@ -65,10 +71,10 @@ final class KafkaReader {
       SimulatedNode leader = cluster.findLeader(groupId);
       Partition partition = leader == null ? null : leader.findPartition(groupId);
       if (partition == null || position.getValue() < partition.getLogEndOffset()) {
-        return false;
+        lagging.put(position.getKey(), position.getValue());
       }
     }
-    return true;
+    return lagging;
   }
 
   private void sendFetches() {
@@ -133,6 +139,9 @@ final class KafkaReader {
                             .forEach(batch -> deliverBatch(partition, batch));
                       }
                     });
+            if (error == Errors.NONE && !positions.equals(fetchOffsets)) {
+              sendFetches();
+            }
           }
         });
   }

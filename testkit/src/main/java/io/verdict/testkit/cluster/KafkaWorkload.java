@@ -13,6 +13,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 final class KafkaWorkload {
   private static final double MAX_REQUEST_DELAY_MILLIS = 12_000;
+  private static final double REPLACEMENT_PROBABILITY = 0.1;
 
   private final RunContext context;
   private final SimulatedCluster cluster;
@@ -39,7 +40,8 @@ final class KafkaWorkload {
     delayProbability = context.drawElement(List.of(0.01, 0.05, 0.15));
     startReader();
     startClient(new IdempotentKafkaProducer(context, this));
-    startClient(new TransactionalKafkaProducer(context, this, allocateNumber()));
+    startClient(
+        new TransactionalKafkaProducer(context, this, allocateNumber(), REPLACEMENT_PROBABILITY));
     startClient(new AdminClientModel(cluster, createClient(allocateNumber())));
   }
 

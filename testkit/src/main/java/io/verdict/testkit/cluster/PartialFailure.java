@@ -5,6 +5,7 @@ import io.verdict.testkit.simulator.SimulatedNetwork;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One lasting fault that leaves every majority connected, and so excuses no missed time limit. */
 final class PartialFailure {
@@ -15,6 +16,7 @@ final class PartialFailure {
     CLIENT_LINK,
     /** Between one node and all others, while clients still reach it. */
     ALL_NODE_LINKS,
+    LOOP_STALL,
     WORKER_STALL,
     DISK_OPERATION_STALL,
     SLOW_SENDER,
@@ -64,6 +66,8 @@ final class PartialFailure {
     context.writeTrace("the partial failure ends");
     network.healLinks();
     node.disk.clearFaults();
+    IntStream.range(0, node.getLoops().size())
+        .forEach(index -> node.getProcess().stallLoop(index, Duration.ZERO));
     node.getProcess().setSchedulingDelay(Duration.ZERO);
     node.getProcess()
         .getWorkerNames()
@@ -92,6 +96,11 @@ final class PartialFailure {
       case ALL_NODE_LINKS -> {
         otherHosts.forEach(this::blockLink);
         yield direction;
+      }
+      case LOOP_STALL -> {
+        int loopIndex = context.random.nextInt(node.getLoops().size());
+        node.getProcess().stallLoop(loopIndex, UNTIL_ENDED);
+        yield "loop " + loopIndex + " of " + node.getLoops().size();
       }
       case WORKER_STALL -> {
         String name = context.drawElement(node.getProcess().getWorkerNames());

@@ -34,13 +34,17 @@ final class TransactionalKafkaProducer implements SequentialClient.Step {
   private final int idNumber;
   private final String transactionalId;
   private final int timeoutMillis;
+  private final double replacementProbability;
   private final Map<TopicPartition, Integer> sequences = new HashMap<>();
   private long producerId = -1;
   private short epoch;
   private boolean isReplaced;
   private boolean isFenced;
+  private boolean hasCommitted;
 
-  TransactionalKafkaProducer(RunContext context, KafkaWorkload workload, int idNumber) {
+  TransactionalKafkaProducer(
+      RunContext context, KafkaWorkload workload, int idNumber, double replacementProbability) {
+    this.replacementProbability = replacementProbability;
     this.context = context;
     this.workload = workload;
     this.idNumber = idNumber;
@@ -50,6 +54,10 @@ final class TransactionalKafkaProducer implements SequentialClient.Step {
     timeoutMillis = context.drawElement(List.of(1_000, 3_000, 10_000));
   }
 
+  boolean hasCommitted() {
+    return hasCommitted;
+  }
+
   @Override
   public void runStep(Runnable onCompletion) {
     if (isFenced) {
@@ -57,9 +65,10 @@ final class TransactionalKafkaProducer implements SequentialClient.Step {
     } else if (producerId < 0) {
       initializeProducer(onCompletion);
     } else {
-      if (!isReplaced && context.drawEvent(0.1)) {
+      if (!isReplaced && context.drawEvent(replacementProbability)) {
         isReplaced = true;
-        workload.startClient(new TransactionalKafkaProducer(context, workload, idNumber));
+        workload.startClient(
+            new TransactionalKafkaProducer(context, workload, idNumber, replacementProbability));
       }
       int recordCount = context.random.nextInt(1, 4);
       sequences.clear();
@@ -143,6 +152,7 @@ final class TransactionalKafkaProducer implements SequentialClient.Step {
               error);
           checkout.recordAnswer(
               isCommit ? Event.Call.COMMIT : Event.Call.ABORT, isCommit && error == Errors.NONE);
+          hasCommitted |= isCommit && error == Errors.NONE;
           if (mustAbort) {
             endTransaction(checkout, /* isCommit= */ false, onCompletion);
             return;

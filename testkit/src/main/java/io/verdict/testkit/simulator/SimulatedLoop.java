@@ -118,7 +118,9 @@ final class SimulatedLoop implements EventLoop {
 
   private void runIteration() {
     if (simulator.getNowNanos() < stallEndNanos) {
-      process.scheduleTask(stallEndNanos - simulator.getNowNanos(), this::runIteration);
+      process.scheduleTask(
+          Math.min(stallEndNanos - simulator.getNowNanos(), SimulatedWorker.STALL_POLL_NANOS),
+          this::runIteration);
       return;
     }
     runTasks(networkEvents, networkEvents.size());

@@ -12,7 +12,7 @@ final class SimulatedWorker implements Worker {
   private static final long MAX_TASK_NANOS = 1_000_000;
 
   /** A stall may be ended early. */
-  private static final long STALL_POLL_NANOS = 100_000_000;
+  static final long STALL_POLL_NANOS = 100_000_000;
 
   final String name;
   private final Simulator simulator;
