@@ -130,13 +130,16 @@ class PartitionLeadershipTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
-  void survivesPowerLossOfRack(int oneWayDelayMillis) {
+  void survivesPowerLossOfRackWithTwoControllers(int oneWayDelayMillis) {
     scenario.network.setDelay(ofMillis(oneWayDelayMillis), ofMillis(oneWayDelayMillis + 1));
     load.measureLatencies(ofSeconds(2));
     assertThat(scenario.cluster.getMetadata().getImpairments()).isEmpty();
 
+    int leaderId = scenario.cluster.findLeader(GroupIds.METADATA).getNodeId();
+    scenario.cluster.controllers.get(leaderId).losePower();
+    scenario.cluster.controllers.get((leaderId + 1) % 5).losePower();
     listOneBrokerPerCell().forEach(SimulatedNode::losePower);
-    assertThat(load.measureLatencies(ofSeconds(2)).getMaxMillis()).isLessThan(1_000);
+    assertThat(load.measureLatencies(ofSeconds(2)).getMaxMillis()).isLessThan(600);
   }
 
   @Test
