@@ -22,6 +22,19 @@ public record ReplicationTiming(Timing timing) {
     return roundTripNanos > 2 * referenceNanos + timing.getRoundTripNanos() / 4;
   }
 
+  /**
+   * Returns the delay before an unanswered message is repeated, just below a healthy response time
+   * so that a poll does not miss it.
+   */
+  public long getRetryDelayNanos() {
+    return timing.getResponseNanos() * 19 / 20;
+  }
+
+  /** Returns how often an elected leader renews the evidence of its quorum. */
+  public long getConfirmationIntervalNanos() {
+    return timing.getResponseNanos() * 3 / 4;
+  }
+
   /** Returns how often a broker sends a heartbeat to each controller. */
   public long getHeartbeatIntervalNanos() {
     return timing.getResponseNanos();

@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 final class LeaderSelector {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSelector.class);
 
-  private static final long MAX_QUORUM_BACKOFF_NANOS = SECONDS.toNanos(8);
   private static final int RETURN_GROWTH_FACTOR = 3;
 
   /** One batch moves at most this fraction of the partitions, so it delays few checkouts. */
@@ -62,6 +61,7 @@ final class LeaderSelector {
   private final PartitionStates states;
   private final long preferredLeaderDelayNanos;
   private final long settleNanos;
+  private final long quorumTimeoutNanos;
   private final Int2IntCounterMap leaderCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
   private long nextReturnNanos;
@@ -80,6 +80,7 @@ final class LeaderSelector {
     this.liveness = liveness;
     this.states = states;
     settleNanos = timing.getSettleNanos();
+    quorumTimeoutNanos = timing.getQuorumTimeoutNanos();
     preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
   }
 
@@ -159,7 +160,7 @@ final class LeaderSelector {
     long nowNanos = clock.getActiveNanos();
     // Each appointee gets more time than the last, in case it has a long log to adopt.
     long backoffNanos =
-        Math.min(MAX_QUORUM_BACKOFF_NANOS, SECONDS.toNanos(state.quorumFailureCount));
+        Math.min(4 * quorumTimeoutNanos, state.quorumFailureCount * quorumTimeoutNanos / 2);
     boolean majorityPossible =
         partition.isReassigning() || 2 * settledNodeIds.length > partition.replicaNodeIds().length;
     if (!majorityPossible || nowNanos - state.lastChangeNanos < backoffNanos) {

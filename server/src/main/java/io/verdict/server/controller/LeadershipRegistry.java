@@ -1,11 +1,11 @@
 package io.verdict.server.controller;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  * confirmed that. The groups' loops write it, and the loop that announces them reads it.
  */
 public final class LeadershipRegistry {
-  private static final long CONFIRMATION_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
 
   private record Confirmation(long term, long timeNanos, boolean diskFull) {}
 
   private final AtomicReferenceArray<@Nullable Confirmation> confirmations =
       new AtomicReferenceArray<>(GroupIds.FIRST_PARTITION);
+  private final long confirmationIntervalNanos;
   private volatile Runnable gainListener = () -> {};
+
+  public LeadershipRegistry(Timing timing) {
+    confirmationIntervalNanos = new ReplicationTiming(timing).getConfirmationIntervalNanos();
+  }
 
   /**
    * Returns the listener that a state machine on {@code loop} calls with its replica whenever it
@@ -64,7 +68,7 @@ public final class LeadershipRegistry {
   private void recordConfirmation(EventLoop loop, Replica replica, Confirmation confirmation) {
     confirmations.set(replica.getGroupId(), confirmation);
     loop.schedule(
-        CONFIRMATION_INTERVAL_NANOS, () -> requestConfirmation(loop, replica, confirmation));
+        confirmationIntervalNanos, () -> requestConfirmation(loop, replica, confirmation));
   }
 
   private void requestConfirmation(EventLoop loop, Replica replica, Confirmation previous) {

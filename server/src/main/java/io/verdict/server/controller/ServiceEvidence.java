@@ -7,9 +7,11 @@ import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.runtime.LossMeter;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -21,9 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServiceEvidence {
   private static final int MIN_WITNESS_COUNT = 2;
+  private static final int BROKERS_PER_OUTLIER = 20;
 
   /** A way in which a broker serves worse than the others. */
   record Symptom(Cause cause, String detail) {}
+
+  private record RoundTrip(int nodeId, @Nullable String rack, long nanos) {}
 
   private final ReplicationTiming timing;
 
@@ -32,7 +37,7 @@ final class ServiceEvidence {
 
   private final Map<Integer, Long> diskStallNanos = new HashMap<>();
   private final Map<Integer, Integer> lossPerMille = new HashMap<>();
-  private final long typicalRoundTripNanos;
+  private final List<RoundTrip> roundTrips;
   private final long typicalDiskStallNanos;
 
   ServiceEvidence(ReplicationTiming timing, List<BrokerSession> sessions, long nowNanos) {
@@ -45,8 +50,17 @@ final class ServiceEvidence {
       }
     }
     measurements.values().removeIf(witnesses -> witnesses.size() < MIN_WITNESS_COUNT);
-    typicalRoundTripNanos =
-        getLowerMedian(measurements.keySet().stream().mapToLong(this::getRoundTripNanos));
+    roundTrips =
+        sessions.stream()
+            .filter(session -> measurements.containsKey(session.identity.nodeId()))
+            .map(
+                session ->
+                    new RoundTrip(
+                        session.identity.nodeId(),
+                        session.heartbeat.rack(),
+                        getRoundTripNanos(session.identity.nodeId())))
+            .sorted(Comparator.comparingLong(RoundTrip::nanos).reversed())
+            .toList();
     typicalDiskStallNanos =
         getLowerMedian(diskStallNanos.values().stream().mapToLong(Long::longValue));
   }
@@ -76,16 +90,36 @@ final class ServiceEvidence {
           "a disk operation has taken more than %d ms".formatted(NANOSECONDS.toMillis(stallNanos)));
     }
     long roundTripNanos = getRoundTripNanos(nodeId);
-    if (timing.isSlow(roundTripNanos, typicalRoundTripNanos)) {
+    if (timing.isSlow(roundTripNanos, 0)
+        && timing.isSlow(roundTripNanos, getReferenceNanos(nodeId))) {
       return new Symptom(
           Cause.SLOW,
-          "its round trip from brokers %s is %d ms, and that of a typical broker %d ms"
+          "its round trip from brokers %s is %d ms, and that of nearly all others at most %d ms"
               .formatted(
                   getWitnessIds(nodeId),
                   NANOSECONDS.toMillis(roundTripNanos),
-                  NANOSECONDS.toMillis(typicalRoundTripNanos)));
+                  NANOSECONDS.toMillis(getReferenceNanos(nodeId))));
     }
     return findLoss(nodeId);
+  }
+
+  /**
+   * Returns the longest round trip outside the broker's rack, apart from a few outliers. Under
+   * saturation the round trips are spread so widely that many exceed twice the median.
+   */
+  private long getReferenceNanos(int nodeId) {
+    RoundTrip own =
+        roundTrips.stream()
+            .filter(candidate -> candidate.nodeId() == nodeId)
+            .findAny()
+            .orElseThrow();
+    List<RoundTrip> others = roundTrips.stream().filter(other -> other.nodeId() != nodeId).toList();
+    List<RoundTrip> otherRacks =
+        others.stream().filter(other -> !Objects.equals(other.rack(), own.rack())).toList();
+    List<RoundTrip> references = 2 * otherRacks.size() >= others.size() ? otherRacks : others;
+    int outlierCount =
+        references.size() < 4 ? 0 : Math.max(1, references.size() / BROKERS_PER_OUTLIER);
+    return references.isEmpty() ? own.nanos() : references.get(outlierCount).nanos();
   }
 
   /** A broker that loses what it receives makes all its peers retransmit, so each is compared. */

@@ -63,7 +63,7 @@ public final class Node {
   private final DataDirectory directory;
   private final WitnessStore witnesses;
   private final Worker identityWorker;
-  private final LeadershipRegistry leaderships = new LeadershipRegistry();
+  private final LeadershipRegistry leaderships;
   private final BrokerNode brokerNode;
   private final KafkaNode kafkaNode;
   private final GroupNode groupNode;
@@ -78,6 +78,7 @@ public final class Node {
       AccessPolicy accessPolicy)
       throws IOException {
     this.config = config;
+    leaderships = new LeadershipRegistry(config.timing());
     this.components = components;
     this.environment = environment;
     this.accessPolicy = accessPolicy;

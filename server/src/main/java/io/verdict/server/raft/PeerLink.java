@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
@@ -11,7 +10,6 @@ import java.util.Set;
 
 /** The liveness and flow control of one connection, shared by all groups that replicate over it. */
 final class PeerLink {
-  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(190);
 
   private final Connection connection;
   private final RaftHost host;
@@ -125,7 +123,7 @@ final class PeerLink {
     if (silenceNanos >= host.getTiming().getReconnectTimeoutNanos()) {
       connection.close();
     } else if (nowNanos >= nextHeartbeatNanos && !host.getPeerMonitor().isProbing(connection)) {
-      nextHeartbeatNanos = nowNanos + HEARTBEAT_INTERVAL_NANOS;
+      nextHeartbeatNanos = nowNanos + host.getTiming().getRetryDelayNanos();
       connection.send(new Heartbeat(host.getStore().getSyncedWalPosition()));
     }
     resumeBlockedReplicators();

@@ -1,7 +1,6 @@
 package io.verdict.server.raft;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the follower accepts one; then it pipelines entries until the next rejection or connection loss.
  */
 final class Replicator {
-  /** After this time without a response, an empty append detects whether a message was lost. */
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(190);
 
   private static final long NOT_WAITING = -1;
 
@@ -337,8 +334,11 @@ final class Replicator {
     if (waitStartNanos == NOT_WAITING) {
       waitStartNanos = nowNanos;
     }
+    // An empty append detects whether a message was lost.
     boolean retry =
-        nowNanos - waitStartNanos >= RETRY_DELAY_NANOS && link != null && link.isAlive();
+        nowNanos - waitStartNanos >= host.getTiming().getRetryDelayNanos()
+            && link != null
+            && link.isAlive();
     if (retry) {
       waitStartNanos = nowNanos;
     }

@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.message.RaftMessage.Fence;
 import io.verdict.protocol.message.RaftMessage.FenceResponse;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * condition is evaluated again after each adoption, which may have changed the membership.
  */
 final class Takeover {
-  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
-  private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(400);
 
   private final RaftHost host;
   private final RaftReplica replica;
@@ -36,7 +33,7 @@ final class Takeover {
     final int nodeId;
     @Nullable Connection fenceConnection;
     long retryNanos;
-    long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    long retryDelayNanos;
 
     /** Null until the replica is fenced. */
     @Nullable Member member;
@@ -113,8 +110,11 @@ final class Takeover {
         peer.retryNanos = nowNanos;
       }
       if (peer.member == null && nowNanos >= peer.retryNanos) {
+        peer.retryDelayNanos =
+            Math.max(
+                host.getTiming().getProbeIntervalNanos(),
+                2 * Math.min(peer.retryDelayNanos, host.getTiming().getRetryDelayNanos()));
         peer.retryNanos = nowNanos + peer.retryDelayNanos;
-        peer.retryDelayNanos = Math.min(2 * peer.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
         connection.send(new Fence(replica.getGroupId(), replica.getTerm()));
       }
     }

@@ -15,6 +15,7 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.Timing;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.BrokerConfig;
 import io.verdict.server.raft.LogStore;
@@ -65,7 +66,7 @@ final class ControllerCluster {
     SimulatedProcess process;
     final RaftHost[] hosts = new RaftHost[LOOP_COUNT];
     final MessageDispatcher[] dispatchers = new MessageDispatcher[LOOP_COUNT];
-    final LeadershipRegistry leaderships = new LeadershipRegistry();
+    final LeadershipRegistry leaderships = new LeadershipRegistry(Timing.DEFAULT);
     BrokerRegistration registration;
   }
 

@@ -139,7 +139,7 @@ class PartitionLeadershipTest {
     scenario.cluster.controllers.get(leaderId).losePower();
     scenario.cluster.controllers.get((leaderId + 1) % 5).losePower();
     listOneBrokerPerCell().forEach(SimulatedNode::losePower);
-    assertThat(load.measureLatencies(ofSeconds(2)).getMaxMillis()).isLessThan(600);
+    assertThat(load.measureLatencies(ofSeconds(2)).getMaxMillis()).isLessThan(1_000);
   }
 
   @Test
@@ -183,6 +183,17 @@ class PartitionLeadershipTest {
     assertThat(scenario.cluster.getMetadata().getImpairments())
         .extracting(Impairment::nodeId, Impairment::cause, Impairment::demoted)
         .containsExactly(tuple(moved.leaderId(), Cause.SLOW, false));
+  }
+
+  @Test
+  void movesNothingWhenSaturationSpreadsRoundTrips() {
+    long epochSum = sumLeaderEpochs();
+    List<SimulatedNode> cell = scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId());
+    for (SimulatedNode node : cell) {
+      scenario.network.setSendDelay(node.getHost(), ofMillis(node.equals(broker) ? 30 : 10));
+    }
+    scenario.runFor(ofSeconds(5));
+    assertThat(sumLeaderEpochs()).isEqualTo(epochSum);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.FinalOutcome;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
+import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.wal.StorageConfig;
@@ -40,7 +41,9 @@ final class Scenario {
     // The topics must not be placed before every broker has registered.
     scenario.simulation.setInterceptor(
         (source, target, message) ->
-            message instanceof AdminRequest ? SimulatedNetwork.Interceptor.DROP : 0);
+            message instanceof AdminRequest || message instanceof OrderedAdminRequest
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
     scenario.waitUntil(
         Duration.ofSeconds(20),
         () -> scenario.cluster.getMetadata().getBrokers().size() == brokerCount);
