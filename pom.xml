@@ -6,7 +6,7 @@
 
   <groupId>io.verdict</groupId>
   <artifactId>verdict-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
 
   <name>Verdict</name>
@@ -75,7 +75,7 @@
       </dependency>
       <dependency>
         <groupId>io.verdict</groupId>
-        <artifactId>verdict-client</artifactId>
+        <artifactId>verdict-client-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>verdict-cli</artifactId>
   <description>The verdict command.</description>
@@ -19,7 +19,7 @@
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-client</artifactId>
+      <artifactId>verdict-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.verdict</groupId>
@@ -59,6 +59,36 @@
       </resource>
     </resources>
     <plugins>
+      <plugin>
+        <!-- The launcher's class path is every jar in target/lib. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <id>delete-other-versions</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>lib/verdict-*.jar</include>
+                    <include>verdict-*.tar.gz</include>
+                  </includes>
+                  <excludes>
+                    <exclude>lib/verdict-*-${project.version}.jar</exclude>
+                    <exclude>verdict-${project.version}.tar.gz</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

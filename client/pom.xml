@@ -7,9 +7,9 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
-  <artifactId>verdict-client</artifactId>
+  <artifactId>verdict-client-core</artifactId>
   <description>The producer and admin client.</description>
 
   <properties>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>verdict-independent-check</artifactId>
   <description>A recorder and checker that share no code with the testkit.</description>
@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-client</artifactId>
+      <artifactId>verdict-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

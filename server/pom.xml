@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>verdict-server</artifactId>
   <description>The controller and broker.</description>
@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-client</artifactId>
+      <artifactId>verdict-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -8,7 +8,7 @@
   <parent>
     <groupId>io.verdict</groupId>
     <artifactId>verdict-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>verdict-checkout-example</artifactId>
@@ -17,8 +17,8 @@
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-client</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <artifactId>verdict-client-core</artifactId>
+      <version>0.2.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
