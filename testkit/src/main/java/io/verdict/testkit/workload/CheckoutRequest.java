@@ -203,7 +203,7 @@ final class CheckoutRequest {
     if (isExpired()) {
       endRetries();
     } else {
-      context.scheduleTask(drawBackoffNanos(), () -> slot.submitRequest(this));
+      slot.scheduleRetry(this, drawBackoffNanos());
     }
   }
 

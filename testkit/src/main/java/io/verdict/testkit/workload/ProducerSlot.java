@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class ProducerSlot {
   private static final long OPEN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  // A producer's retries per second are limited to the larger of these.
+  private static final int MIN_RETRY_RATE = 500;
+  private static final int RETRIES_PER_ARRIVAL = 8;
+
   /** A producer instance and its number in the history. */
   record Instance(int number, Driver.Producer producer) {}
 
@@ -27,6 +31,7 @@ final class ProducerSlot {
   private int openCount;
   private boolean isOpening;
   private int inFlightCount;
+private int retryingCount;
   private boolean isDispatching;
 
   ProducerSlot(LoadContext context, int index, String transactionalId) {
@@ -82,6 +87,22 @@ final class ProducerSlot {
       waitingRequests.add(request);
       dispatchRequests();
     }
+  }
+
+  /**
+   * Submits {@code request} after its backoff, or later if many requests are retrying. The refused
+   * calls of a backlog would otherwise take the processors that a local cluster needs to recover.
+   */
+  void scheduleRetry(CheckoutRequest request, long backoffNanos) {
+    Workload workload = context.workload;
+    double maxRetryRate = Math.max(MIN_RETRY_RATE, RETRIES_PER_ARRIVAL * workload.rate().getPeakRate() / workload.producers().count());
+    double meanDelayNanos = retryingCount++ / maxRetryRate * 1e9;
+    context.scheduleTask(
+        Math.max(backoffNanos, (long) (meanDelayNanos * context.random.nextDouble(0.5, 1.5))),
+        () -> {
+          retryingCount--;
+          submitRequest(request);
+        });
   }
 
   /** Starts an attempt regardless of the in-flight limit. */
