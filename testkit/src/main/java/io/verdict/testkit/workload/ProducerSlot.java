@@ -31,7 +31,7 @@ final class ProducerSlot {
   private int openCount;
   private boolean isOpening;
   private int inFlightCount;
-private int retryingCount;
+  private int retryingCount;
   private boolean isDispatching;
 
   ProducerSlot(LoadContext context, int index, String transactionalId) {
@@ -95,7 +95,10 @@ private int retryingCount;
    */
   void scheduleRetry(CheckoutRequest request, long backoffNanos) {
     Workload workload = context.workload;
-    double maxRetryRate = Math.max(MIN_RETRY_RATE, RETRIES_PER_ARRIVAL * workload.rate().getPeakRate() / workload.producers().count());
+    double maxRetryRate =
+        Math.max(
+            MIN_RETRY_RATE,
+            RETRIES_PER_ARRIVAL * workload.rate().getPeakRate() / workload.producers().count());
     double meanDelayNanos = retryingCount++ / maxRetryRate * 1e9;
     context.scheduleTask(
         Math.max(backoffNanos, (long) (meanDelayNanos * context.random.nextDouble(0.5, 1.5))),
