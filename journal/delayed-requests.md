@@ -62,3 +62,4 @@ every seed.
 | 500 | 1 | a consumer kept asking a slow, demoted broker for metadata | such a broker is no longer listed, and the test's client asks only listed brokers |
 | | 1 | the check gave a new consumer 10 s for a backlog of any size. It was advancing, through 2 KiB segments on a node with 21 ms per task | the limit applies to each advance in each partition, as in the history check. This is weaker for backlogs; the running consumer keeps 10 s per checkout |
 | 500 | 1 | a stalled event loop without partitions was probed by nobody, but accepted Kafka connections | a broker is demoted when one loop stops reporting |
+| 700 | 0 | | |
