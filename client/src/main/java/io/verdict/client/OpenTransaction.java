@@ -15,10 +15,11 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * A transaction that holds back consumers.
+ * A transaction with written records and no outcome.
  *
  * @param age the time since its oldest write, as its partition leaders know it
- * @param firstRecords its first record in each partition; consumers cannot read past these
+ * @param firstRecords its first record in each partition; consumers cannot read past these. The
+ *     offset is {@link RecordPosition#UNKNOWN_OFFSET} where it is deferred, and holds back nobody
  */
 public record OpenTransaction(
     TransactionHandle handle, Duration age, List<RecordPosition> firstRecords) {

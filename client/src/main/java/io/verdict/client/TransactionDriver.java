@@ -8,6 +8,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
@@ -28,12 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class TransactionDriver implements WriteSender.Listener, OffsetSender.Listener {
   /** How long a flush waits for the metadata of a topic that may have just been created. */
   private static final long METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** With the tick interval, this keeps pings less than 500 ms apart. */
-  private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
-
-  /** Above the latency under jitter, where pings would otherwise be a third of all messages. */
-  private static final long FIRST_PING_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   private static final int MAX_REMEMBERED_MISSING_PARTITIONS = 1_000;
 
@@ -179,7 +174,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
         checkDeadlines(transaction, nowNanos);
       }
     }
-    if (nowNanos - lastPingNanos >= PING_INTERVAL_NANOS) {
+    if (nowNanos - lastPingNanos >= getTiming().getPingIntervalNanos()) {
       lastPingNanos = nowNanos;
       pingBrokers(transactions, nowNanos);
     }
@@ -539,12 +534,16 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     }
   }
 
+  private TransactionTiming getTiming() {
+    return new TransactionTiming(view.getTiming().base());
+  }
+
   /** A write counts as a ping, so only transactions that stay open need one. */
   private void pingBrokers(List<Transaction> transactions, long nowNanos) {
     IntHashSet groupIds = new IntHashSet();
     TransactionId id = null;
     for (Transaction transaction : transactions) {
-      if (nowNanos - transaction.progress.firstWriteNanos >= FIRST_PING_NANOS
+      if (nowNanos - transaction.progress.firstWriteNanos >= getTiming().getFirstPingNanos()
           && !transaction.progress.abortSent
           && epochKeeper.isCurrentEpoch(transaction.id)) {
         groupIds.addAll(transaction.progress.participants);

@@ -28,6 +28,26 @@ public record TransactionTiming(Timing timing) {
     return 4 * Math.max(timing.getDurableResponseNanos(), Timing.DEFAULT.getDurableResponseNanos());
   }
 
+  /** Returns how often a producer pings the leaders that hold its open transactions. */
+  public long getPingIntervalNanos() {
+    return getProducerSilenceNanos() / 6;
+  }
+
+  /** Returns the age of a transaction at its first ping. It exceeds the latency under jitter. */
+  public long getFirstPingNanos() {
+    return 2 * getPingIntervalNanos();
+  }
+
+  /** Returns the timeout of a Kafka transaction from a version 1 snapshot, which stores none. */
+  public long getUnknownTimeoutNanos() {
+    return 2 * getProducerSilenceNanos();
+  }
+
+  /** Returns how long requests wait for a takeover, which needs two rounds of fsyncs. */
+  public long getTakeoverTimeoutNanos() {
+    return 2 * timing.getDurableResponseNanos();
+  }
+
   /** Returns how often the check of a producer epoch is sent again. */
   public long getProducerCheckIntervalNanos() {
     return timing.getDurableResponseNanos();

@@ -243,7 +243,7 @@ public final class Broker {
         && placement.leaderIncarnationId() == identity.incarnationId()) {
       replica.acceptAppointment(placement.leaderEpoch());
       if (placement.leaderEpoch() > partition.getLeaderEpoch()) {
-        takeovers.startTakeover(groupId);
+        takeovers.startTakeover(groupId, context.getTiming().getTakeoverTimeoutNanos());
       }
     } else {
       takeovers.endTakeover(groupId);

@@ -7,8 +7,6 @@ import java.time.Duration;
  *
  * @param deferralDelayPercent scales the age at which a blocker is deferred; or {@link
  *     #NO_DEFERRAL}
- * @param recoveredTransactionTimeout the timeout of a Kafka transaction from a version 1 snapshot,
- *     which stores none
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
  *     state of fenced epochs is dropped
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
@@ -22,7 +20,6 @@ import java.time.Duration;
  */
 public record BrokerConfig(
     int deferralDelayPercent,
-    Duration recoveredTransactionTimeout,
     Duration producerRecheckInterval,
     Duration idempotentProducerExpiration,
     Duration retentionCheckInterval,
@@ -36,7 +33,6 @@ public record BrokerConfig(
   public static final BrokerConfig DEFAULT =
       new BrokerConfig(
           100,
-          Duration.ofSeconds(4),
           Duration.ofMinutes(5),
           Duration.ofDays(1),
           Duration.ofSeconds(5),
@@ -48,7 +44,6 @@ public record BrokerConfig(
   public BrokerConfig withDeferralDelayPercent(int percent) {
     return new BrokerConfig(
         percent,
-        recoveredTransactionTimeout,
         producerRecheckInterval,
         idempotentProducerExpiration,
         retentionCheckInterval,

@@ -358,7 +358,7 @@ public final class Partition {
           new PartitionState(
               snapshot,
               context.loop().getMonotonicNanos(),
-              context.config().recoveredTransactionTimeout().toNanos());
+              context.getTiming().getUnknownTimeoutNanos());
       if (snapshot.length > 0) {
         minCheckId = context.producers().getNextCheckId();
       }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionDeferrals {
   private static final int MAX_DEFERRED_TRANSACTIONS = 4_096;
 
+  final VoteSequencer votes;
   private final BrokerContext context;
   private final DeferralScheduler scheduler;
   private final Partition partition;
@@ -52,6 +53,7 @@ final class PartitionDeferrals {
     this.partition = partition;
     this.leader = leader;
     this.state = state;
+    this.votes = new VoteSequencer(context, this, state);
     this.selector = new BlockerSelector(context, leader, state);
   }
 
@@ -137,11 +139,13 @@ final class PartitionDeferrals {
           .selectBlockers(lastCommittedOffset, deferralsByProducer)
           .forEach(transactions -> transactions.forEach(this::addBlocker));
     }
+    votes.sendDueVotes();
     scheduleAdvance();
     schedulePollIfNeeded();
   }
 
   void close(ErrorCode error) {
+    votes.sendAllVotes();
     deferralsByProducer.values().forEach(this::requeueLaterWrites);
     deferralsByProducer.clear();
     while (!heldRequests.isEmpty()) {
@@ -155,8 +159,12 @@ final class PartitionDeferrals {
         && context.supportsVersion(Versions.V2);
   }
 
-  private void schedulePollIfNeeded() {
-    if (!isPollScheduled && (isBlocked() || !heldRequests.isEmpty() || hasWaitingDeferral())) {
+  void schedulePollIfNeeded() {
+    if (!isPollScheduled
+        && (isBlocked()
+            || !heldRequests.isEmpty()
+            || hasWaitingDeferral()
+            || votes.hasDelayedVotes())) {
       isPollScheduled = true;
       scheduler.schedulePoll(this);
     }

@@ -233,8 +233,11 @@ final class PartitionLeader {
     Consumer<ErrorCode> onApplied =
         error -> {
           if (error == ErrorCode.NONE) {
-            DuplicateWrites.answerDuplicate(
-                partition.getWriteFinder(), request, sequence, previous);
+            deferrals.votes.runAfterVote(
+                request.transactionId(),
+                () ->
+                    DuplicateWrites.answerDuplicate(
+                        partition.getWriteFinder(), request, sequence, previous));
           } else {
             request.refuse(error);
           }
@@ -259,7 +262,10 @@ final class PartitionLeader {
         replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
     pendingWrites.add(
         new PendingWrite(
-            lastWriteIndex, baseOffset, context.loop().getMonotonicNanos(), request.callback()));
+            lastWriteIndex,
+            baseOffset,
+            context.loop().getMonotonicNanos(),
+            deferrals.votes.orderVote(request, previous)));
     if (request.kind().isSequenced()) {
       int epoch = request.transactionId().epoch();
       int sequenceCount = request.kind().getSequenceCount(recordCount);
@@ -315,6 +321,7 @@ final class PartitionLeader {
     queueMarker(transaction);
     reportOutcome(transaction);
     locator.onOutcome(transaction.id);
+    deferrals.votes.sendDueVotes();
     deferrals.scheduleAdvance();
     if (transaction.status == PartitionTransaction.Status.COMMITTED) {
       deferrals.recordCommittedBatch(transaction.getLastOffset());

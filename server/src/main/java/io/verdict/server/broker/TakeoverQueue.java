@@ -3,7 +3,6 @@ package io.verdict.server.broker;
 import io.verdict.protocol.net.Clock;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -12,8 +11,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  * during the takeover, and their backoff would outlast it.
  */
 final class TakeoverQueue {
-  /** Covers a takeover with stalled fsyncs, and is below a client's response timeout. */
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int REQUEST_OVERHEAD_BYTES = 200;
 
@@ -39,10 +36,10 @@ final class TakeoverQueue {
     this.maxBytes = maxBytes;
   }
 
-  void startTakeover(int groupId) {
+  void startTakeover(int groupId, long timeoutNanos) {
     if (!takeoversByGroup.containsKey(groupId)) {
       takeoversByGroup.put(
-          groupId, new Takeover(groupId, clock.getMonotonicNanos() + TIMEOUT_NANOS));
+          groupId, new Takeover(groupId, clock.getMonotonicNanos() + timeoutNanos));
     }
   }
 

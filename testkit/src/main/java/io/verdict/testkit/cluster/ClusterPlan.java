@@ -111,7 +111,6 @@ record ClusterPlan(
     BrokerConfig defaults = BrokerConfig.DEFAULT;
     return new BrokerConfig(
         context.drawElement(List.of(0, 0, 20, defaults.deferralDelayPercent())),
-        defaults.recoveredTransactionTimeout(),
         context.drawDuration(1_000, 60_000),
         defaults.idempotentProducerExpiration(),
         context.drawDuration(500, 5_000),

@@ -91,6 +91,21 @@ class SlowTransactionTest {
   }
 
   @Test
+  void race2VoteWaitsSoThatTheEarlierTransactionCanStillBeDeferred() {
+    scenario.runFor(ofMillis(50));
+    CompletableFuture<Outcome> later =
+        slowProducer.getClient().commitTransactionAsync(sendRecord(slowProducer));
+    scenario.runFor(ofMillis(5));
+    assertThat(commitRecord(otherProducer)).isEqualTo(4);
+    scenario.waitUntil(ofMillis(100), () -> getPartition().getLastStableOffset() == 5);
+    scenario.runFor(ofSeconds(2));
+    assertThat(later).isNotDone();
+
+    assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(5);
+    assertThat(awaitOffset(later)).isEqualTo(6);
+  }
+
+  @Test
   void race2LaterFlushOfTheSameProducerCompletes() {
     passSlowTransaction();
     Transaction later = sendRecord(slowProducer);
