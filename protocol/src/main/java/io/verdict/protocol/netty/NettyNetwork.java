@@ -44,9 +44,6 @@ public final class NettyNetwork implements Network {
   /** A client's messages go to different sockets, so pacing saves it only wake-ups. */
   private static final Duration CLIENT_MAX_PACING_INTERVAL = Duration.ofMillis(4);
 
-  /** A node's messages also share frames and fsyncs. */
-  public static final Duration NODE_MAX_PACING_INTERVAL = Duration.ofMillis(30);
-
   private static final ThrottledLog SOCKET_REFUSALS = new ThrottledLog(NettyNetwork.class);
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int RESOLVER_THREAD_COUNT = 4;

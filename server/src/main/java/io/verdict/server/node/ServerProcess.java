@@ -21,6 +21,7 @@ import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -65,7 +66,7 @@ public final class ServerProcess {
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network =
         new NettyNetwork(
-            "node", loopCount, NettyNetwork.NODE_MAX_PACING_INTERVAL, ServerProcess::haltProcess);
+            "node", loopCount, getMaxPacingInterval(config), ServerProcess::haltProcess);
     network.setAuthenticator(authenticator);
     network.setClientLimits(clientLimits);
     FaultInjector faults =
@@ -122,6 +123,15 @@ public final class ServerProcess {
       LOG.warn("Stopping before every leadership was handed over");
     }
     LOG.info("Stopped");
+  }
+
+  /**
+   * Nodes that share a machine, as a loopback address shows, free processors for each other by long
+   * waits. On its own machine a node only adds latency by them; see journal/event-loop-pacing.md.
+   */
+  private static Duration getMaxPacingInterval(NodeConfig config) throws IOException {
+    boolean sharesMachine = InetAddress.getByName(config.listener().host()).isLoopbackAddress();
+    return Duration.ofMillis(sharesMachine ? 30 : 1);
   }
 
   private static long getDescriptorLimit() {
