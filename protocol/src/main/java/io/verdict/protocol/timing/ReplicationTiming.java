@@ -35,6 +35,19 @@ public record ReplicationTiming(Timing timing) {
     return timing.getResponseNanos() * 3 / 4;
   }
 
+  /**
+   * Returns the longest round trip that the queues of a busy but healthy broker explain, given the
+   * median of all brokers. The queues grow much faster than the load.
+   */
+  public long getBusyRoundTripNanos(long medianNanos) {
+    return Math.min(timing.getRoundTripNanos(), timing.getRoundTripNanos() / 4 + 10 * medianNanos);
+  }
+
+  /** Returns the same for a broker that also leads the partitions of a peer. */
+  public long getOverloadedRoundTripNanos() {
+    return timing.getRoundTripNanos() + timing.getProcessPauseNanos() * 3 / 4;
+  }
+
   /** Returns how often a broker sends a heartbeat to each controller. */
   public long getHeartbeatIntervalNanos() {
     return timing.getResponseNanos();

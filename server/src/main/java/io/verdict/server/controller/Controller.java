@@ -67,7 +67,8 @@ public final class Controller {
     EventLoop loop = context.loop();
     timing = new ReplicationTiming(context.cluster().getTiming());
     liveness = new BrokerLiveness(loop, state.getImage(), config, timing, this::onLivenessChange);
-    impairments = new ImpairmentDetector(loop, liveness, timing, this::onLivenessChange);
+    impairments =
+        new ImpairmentDetector(loop, state.getImage(), liveness, timing, this::onLivenessChange);
     publisher =
         new MetadataPublisher(
             loop, state.getImage(), leaderships, context.authorizer().getPolicy());

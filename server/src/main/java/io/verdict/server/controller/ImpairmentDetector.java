@@ -2,6 +2,7 @@ package io.verdict.server.controller;
 
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -19,14 +20,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImpairmentDetector {
   private final EventLoop loop;
+  private final ClusterMetadata metadata;
   private final BrokerLiveness liveness;
   private final ReplicationTiming timing;
   private final Runnable changeListener;
   private boolean isEvaluationScheduled;
 
   ImpairmentDetector(
-      EventLoop loop, BrokerLiveness liveness, ReplicationTiming timing, Runnable changeListener) {
+      EventLoop loop,
+      ClusterMetadata metadata,
+      BrokerLiveness liveness,
+      ReplicationTiming timing,
+      Runnable changeListener) {
     this.loop = loop;
+    this.metadata = metadata;
     this.liveness = liveness;
     this.timing = timing;
     this.changeListener = changeListener;
@@ -116,11 +123,23 @@ final class ImpairmentDetector {
     if (3 * demotedCount >= sessions.size()) {
       return false;
     }
+    if (cause == Cause.SLOW
+        && evidence.getRoundTripNanos(session.identity.nodeId())
+            < timing.getOverloadedRoundTripNanos()
+        && leadsForPeer(session.identity.nodeId())) {
+      return false;
+    }
     // A broker that became slow by taking over a peer's load would only pass that load on.
     return cause == Cause.UNRESPONSIVE
         || cause == Cause.DISK
         || (streamWitnesses(session, evidence).anyMatch(witness -> !witness.isImpaired())
             && streamWitnesses(session, evidence).noneMatch(session.service::followsDemotionOf));
+  }
+
+  private boolean leadsForPeer(int nodeId) {
+    return metadata.getPartitions().stream()
+        .anyMatch(
+            partition -> partition.leaderId() == nodeId && partition.targetNodeIds()[0] != nodeId);
   }
 
   private Stream<ServiceRecord> streamWitnesses(BrokerSession session, ServiceEvidence evidence) {

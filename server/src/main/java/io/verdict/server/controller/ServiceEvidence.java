@@ -38,6 +38,7 @@ final class ServiceEvidence {
   private final Map<Integer, Long> diskStallNanos = new HashMap<>();
   private final Map<Integer, Integer> lossPerMille = new HashMap<>();
   private final List<RoundTrip> roundTrips;
+  private final long busyRoundTripNanos;
   private final long typicalDiskStallNanos;
 
   ServiceEvidence(ReplicationTiming timing, List<BrokerSession> sessions, long nowNanos) {
@@ -61,6 +62,10 @@ final class ServiceEvidence {
                         getRoundTripNanos(session.identity.nodeId())))
             .sorted(Comparator.comparingLong(RoundTrip::nanos).reversed())
             .toList();
+    long medianNanos = getLowerMedian(roundTrips.stream().mapToLong(RoundTrip::nanos));
+    // A new link has no round trip yet, so there may be nothing to compare with.
+    busyRoundTripNanos =
+        medianNanos == 0 ? Long.MAX_VALUE : timing.getBusyRoundTripNanos(medianNanos);
     typicalDiskStallNanos =
         getLowerMedian(diskStallNanos.values().stream().mapToLong(Long::longValue));
   }
@@ -90,7 +95,7 @@ final class ServiceEvidence {
           "a disk operation has taken more than %d ms".formatted(NANOSECONDS.toMillis(stallNanos)));
     }
     long roundTripNanos = getRoundTripNanos(nodeId);
-    if (timing.isSlow(roundTripNanos, 0)
+    if (roundTripNanos > busyRoundTripNanos
         && timing.isSlow(roundTripNanos, getReferenceNanos(nodeId))) {
       return new Symptom(
           Cause.SLOW,
@@ -160,7 +165,7 @@ final class ServiceEvidence {
   }
 
   /** Returns the longest round trip that a majority of the broker's witnesses reaches. */
-  private long getRoundTripNanos(int nodeId) {
+  long getRoundTripNanos(int nodeId) {
     return getLowerMedian(
         getMeasurements(nodeId).values().stream().mapToLong(PeerMeasurement::roundTripNanos));
   }

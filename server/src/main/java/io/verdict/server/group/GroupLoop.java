@@ -87,6 +87,11 @@ final class GroupLoop {
                 public void onMetadataChange(int[] changedGroupIds) {
                   if (changedGroupIds.length > 0) {
                     listCoordinators().forEach(coordinator -> coordinator.refreshTopics());
+                    if (broker.getPartitions().stream().anyMatch(Partition::isInternal)) {
+                      // A follower loads the classes now, so that a failover does not wait for
+                      // them.
+                      node.pollFactory();
+                    }
                   }
                 }
               });
@@ -183,7 +188,10 @@ final class GroupLoop {
         reply,
         (owner, ownerReply) -> {
           Partition partition = owner.kafka.getPartition(groupId);
-          if (partition != null && partition.isLeader() && partition.getLogEndOffset() == 0) {
+          if (partition != null
+              && partition.isLeader()
+              && !partition.getReplica().isCutOff()
+              && partition.getLogEndOffset() == 0) {
             ownerReply.sendResult(emptyResult);
           } else {
             owner.runOperation(groupId, ownerReply, operation);

@@ -26,17 +26,23 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
 
   @Override
   public void handleRequest(KafkaRequest request, FindCoordinatorRequestData data) {
+    Reachability.answerRequest(
+        loop, request, reachability -> createResponse(request, data, reachability));
+  }
+
+  private FindCoordinatorResponseData createResponse(
+      KafkaRequest request, FindCoordinatorRequestData data, Reachability reachability) {
     FindCoordinatorResponseData response = new FindCoordinatorResponseData();
     if (request.getVersion() >= FIRST_BATCHED_VERSION) {
       for (String key : data.coordinatorKeys()) {
-        response.coordinators().add(findCoordinator(data.keyType(), key).setKey(key));
+        response.coordinators().add(findCoordinator(data.keyType(), key, reachability).setKey(key));
       }
     } else {
 
       Coordinator result =
           data.keyType() == CoordinatorType.TRANSACTION.id()
               ? refuseProtocolV1(data.key())
-              : findCoordinator(data.keyType(), data.key());
+              : findCoordinator(data.keyType(), data.key(), reachability);
       response
           .setErrorCode(result.errorCode())
           .setErrorMessage(result.errorMessage())
@@ -44,7 +50,7 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
           .setHost(result.host())
           .setPort(result.port());
     }
-    request.sendResponse(response);
+    return response;
   }
 
   /** Only V1 clients ask without a batch. librdkafka retries every other error code without end. */
@@ -54,7 +60,7 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
     return createError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, V1_REFUSAL);
   }
 
-  private Coordinator findCoordinator(byte keyType, String key) {
+  private Coordinator findCoordinator(byte keyType, String key, Reachability reachability) {
     BrokerMetadata broker;
     if (keyType == CoordinatorType.GROUP.id()) {
       broker = loop.getMetadata().getBroker(loop.findGroupCoordinator(key));
@@ -67,7 +73,7 @@ final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestD
           Errors.INVALID_REQUEST,
           "transactional.id must have 1 to " + Limits.MAX_KEY_BYTES + " bytes");
     }
-    if (broker == null || !broker.alive()) {
+    if (broker == null || !broker.alive() || reachability.isCutOff()) {
       return createError(Errors.COORDINATOR_NOT_AVAILABLE, "No live broker coordinates this key");
     }
     return new Coordinator()

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -28,9 +27,6 @@ import org.apache.kafka.common.protocol.Errors;
 final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
 
-  /** Lets the response be flushed first. */
-  private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   private final KafkaLoop loop;
 
   MetadataHandler(KafkaLoop loop) {
@@ -39,16 +35,8 @@ final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, MetadataRequestData data) {
-    Reachability.collectReachability(
-        loop,
-        reachability -> {
-          request.sendResponse(createResponse(request, data, reachability));
-          if (reachability.isCutOff()) {
-            // A client prefers an open connection, and would never ask a broker with newer
-            // metadata.
-            loop.getEventLoop().schedule(CLOSE_DELAY_NANOS, request.getConnection()::close);
-          }
-        });
+    Reachability.answerRequest(
+        loop, request, reachability -> createResponse(request, data, reachability));
   }
 
   private MetadataResponseData createResponse(

@@ -10,7 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
  * The brokers and leaders that this node may name to a Kafka client.
@@ -21,8 +24,27 @@ import java.util.function.Consumer;
  */
 record Reachability(
     ClusterMetadata metadata, Set<Integer> hiddenBrokerIds, Set<Integer> cutOffGroupIds) {
+  /** Lets the response be flushed first. */
+  private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * Sends a response that names brokers. A node that is cut off then closes the connection: a
+   * client prefers an open one, and would never ask a node with newer metadata.
+   */
+  static void answerRequest(
+      KafkaLoop loop, KafkaRequest request, Function<Reachability, ApiMessage> responseFactory) {
+    collectReachability(
+        loop,
+        reachability -> {
+          request.sendResponse(responseFactory.apply(reachability));
+          if (reachability.isCutOff()) {
+            loop.getEventLoop().schedule(CLOSE_DELAY_NANOS, request.getConnection()::close);
+          }
+        });
+  }
+
   /** Runs {@code callback} on {@code loop}, and at once unless the metadata may be outdated. */
-  static void collectReachability(KafkaLoop loop, Consumer<Reachability> callback) {
+  private static void collectReachability(KafkaLoop loop, Consumer<Reachability> callback) {
     ClusterMetadata metadata = loop.getMetadata();
     Set<Integer> cutOffGroupIds = new HashSet<>();
     PendingResponse pending =

@@ -27,6 +27,14 @@ final class LinkProbe {
   private boolean hasResponded;
   private boolean isPending;
   private int pendingRoundCount;
+
+  /**
+   * The heartbeats without a response. Responses name no request, so all precede the next
+   * measurement.
+   */
+  private int unansweredCount;
+
+  private int drainRoundCount;
   private int silentRoundCount;
   private long sendNanos;
   private long lastReceiveNanos;
@@ -67,6 +75,7 @@ final class LinkProbe {
       connection = current;
       isPending = false;
       lastRoundTripNanos = 0;
+      unansweredCount = 0;
       Arrays.fill(sampleNanos, 0);
     }
     // A heartbeat that is queued behind bulk data is late, but the peer still acknowledges that.
@@ -75,18 +84,25 @@ final class LinkProbe {
     lastReceiveNanos = current.getLastReceiveNanos();
     addSample(Math.max(lastRoundTripNanos, isPending ? nowNanos - sendNanos : 0));
     if (!isPending) {
+      if (unansweredCount > 0 && drainRoundCount++ <= RESEND_ROUND_COUNT + 2) {
+        return;
+      }
+      unansweredCount = 0;
       isPending = true;
       pendingRoundCount = 0;
       sendNanos = nowNanos;
       toleranceNanos = getRoundTripNanos(90);
     }
     if (pendingRoundCount++ % RESEND_ROUND_COUNT == 0) {
+      unansweredCount++;
       current.send(new Heartbeat(host.getStore().getSyncedWalPosition()));
     }
   }
 
   void recordResponse() {
     hasResponded = true;
+    unansweredCount--;
+    drainRoundCount = 0;
     if (isPending) {
       isPending = false;
       silentRoundCount = 0;

@@ -16,11 +16,13 @@ import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -81,6 +83,20 @@ class KafkaRedirectionTest {
     scenario.runFor(ofSeconds(3));
     Exchange exchange = requestMetadata(leader);
     assertThat(awaitLeaderId(exchange)).isEqualTo(-1);
+    assertThat(exchange.isClosed).isTrue();
+  }
+
+  @Test
+  void isolatedBrokerNamesNoCoordinatorAndClosesConnection() {
+    scenario.network.isolateHost(leader.getHost());
+    scenario.runFor(ofSeconds(3));
+    var data =
+        new FindCoordinatorRequestData()
+            .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+            .setCoordinatorKeys(List.of("checkout"));
+    Exchange exchange = new Exchange(leader, new FindCoordinatorRequest.Builder(data).build());
+    assertThat(exchange.awaitResponse(ofMillis(100)).errorCounts())
+        .containsOnlyKeys(Errors.COORDINATOR_NOT_AVAILABLE);
     assertThat(exchange.isClosed).isTrue();
   }
 

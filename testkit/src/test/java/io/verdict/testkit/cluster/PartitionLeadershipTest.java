@@ -9,6 +9,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.server.node.NodeLoop;
 import io.verdict.testkit.cluster.CommitLoad.Latencies;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
@@ -64,6 +65,22 @@ class PartitionLeadershipTest {
         () -> broker.getProcess().pauseFor(ofMillis(periodMillis * 9 / 10)));
     assertCalmAfterTwoSeconds();
     assertThat(countLeaderships(broker)).isZero();
+  }
+
+  @Test
+  void keepsBrokerDemotedWhoseRoundTripSpansSeveralProbes() {
+    for (int delayMillis = 200; delayMillis <= 2_600; delayMillis += 200) {
+      scenario.network.setSendDelay(broker.getHost(), ofMillis(delayMillis));
+      scenario.runFor(ofMillis(500));
+    }
+    scenario.runFor(ofSeconds(6));
+    var monitor = findPeerLoop().raft().getPeerMonitor();
+    for (int step = 0; step < 20; step++) {
+      scenario.runFor(ofMillis(500));
+      assertThat(monitor.getRoundTripNanos(broker.getNodeId()) / 1_000_000)
+          .isBetween(2_600L, 2_610L);
+      assertThat(scenario.cluster.getMetadata().isInService(broker.getNodeId())).isFalse();
+    }
   }
 
   @Test
@@ -197,6 +214,31 @@ class PartitionLeadershipTest {
   }
 
   @Test
+  void keepsBusyBrokerInBusyCluster() {
+    long epochSum = sumLeaderEpochs();
+    scenario.network.setDelay(ofMillis(2), ofMillis(3));
+    scenario.network.setSendDelay(broker.getHost(), ofMillis(50));
+    scenario.runFor(ofSeconds(5));
+    assertThat(sumLeaderEpochs()).isEqualTo(epochSum);
+  }
+
+  @Test
+  void keepsBusyBrokerThatLeadsForItsPeer() {
+    SimulatedNode peer = findPeer(broker);
+    broker.getProcess().pauseFor(ofSeconds(3));
+    scenario.runFor(ofSeconds(12));
+    scenario.network.setSendDelay(peer.getHost(), ofMillis(80));
+    scenario.runFor(ofSeconds(5));
+    assertThat(scenario.cluster.getMetadata().getImpairments())
+        .extracting(Impairment::nodeId, Impairment::demoted)
+        .containsExactly(tuple(peer.getNodeId(), false));
+
+    scenario.network.setSendDelay(peer.getHost(), ofMillis(200));
+    scenario.runFor(ofSeconds(2));
+    assertDemoted(peer, Cause.SLOW);
+  }
+
+  @Test
   void stopsDemotingWhenEveryBrokerPauses() {
     pauseBrokersInTurn(2);
     long demotedEpochSum = sumLeaderEpochs();
@@ -237,6 +279,15 @@ class PartitionLeadershipTest {
         .map(partition -> scenario.cluster.getHosts(partition.groupId()).get(0))
         .distinct()
         .toList();
+  }
+
+  private NodeLoop findPeerLoop() {
+    PartitionMetadata partition =
+        scenario.cluster.getMetadata().getPartitions().stream()
+            .filter(candidate -> candidate.targetNodeIds()[0] == broker.getNodeId())
+            .findFirst()
+            .orElseThrow();
+    return scenario.cluster.nodes.get(partition.targetNodeIds()[1]).findLoop(partition.groupId());
   }
 
   private SimulatedNode findPeer(SimulatedNode node) {
