@@ -165,6 +165,7 @@ final class BrokerLiveness {
     boolean changed = !session.isUp() || !session.heartbeat.equals(heartbeat);
     if (!session.isUp()) {
       session.upSinceNanos = nowNanos;
+      session.service.recordReturn(nowNanos);
     }
     if (!session.isHealthy()) {
       session.healthySinceNanos = nowNanos;
@@ -220,10 +221,12 @@ final class BrokerLiveness {
     Status silentStatus = isPossiblyIsolated(nowNanos) ? Status.UNKNOWN : Status.DOWN;
     boolean changed = false;
     for (BrokerSession session : sessions.values()) {
+      // If only the link to this controller has failed, the heartbeats soon take another route.
+      long sessionTimeoutNanos = timeoutNanos + (session.isHeardByPeers ? minTimeoutNanos : 0);
       Status status =
           session.exited
               ? Status.DOWN
-              : nowNanos - session.lastHeartbeatNanos > timeoutNanos
+              : nowNanos - session.lastHeartbeatNanos > sessionTimeoutNanos
                   ? silentStatus
                   : session.status;
       changed |= status != session.status;

@@ -28,6 +28,7 @@ final class BrokerSession {
   BrokerLiveness.Status status = BrokerLiveness.Status.UNKNOWN;
 
   long upSinceNanos;
+  boolean isHeardByPeers;
 
   /** When the broker last came up, or was last seen unfit to lead. */
   long healthySinceNanos;

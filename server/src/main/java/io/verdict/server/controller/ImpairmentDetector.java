@@ -63,6 +63,7 @@ final class ImpairmentDetector {
     long toleranceNanos = getSilenceToleranceNanos(sessions, nowNanos);
     boolean changed = false;
     for (BrokerSession session : sessions) {
+      session.isHeardByPeers = evidence.isHeardByAllWitnesses(session.identity.nodeId());
       Symptom symptom = findSymptom(session, evidence, toleranceNanos, nowNanos);
       ServiceRecord record = session.service;
       changed |= record.updateSymptom(symptom, nowNanos);
@@ -84,7 +85,8 @@ final class ImpairmentDetector {
       return new Symptom(Cause.DISK, "its disk is full, or its fsync does not complete");
     }
     // The peers' measurements still describe the time for which the broker was down.
-    if (nowNanos - session.upSinceNanos < timing.getSettleNanos()) {
+    // They count again before the impairment would end, so that a lasting fault has no gap.
+    if (nowNanos - session.upSinceNanos < timing.getSettleNanos() * 2 / 3) {
       return null;
     }
     // No peer probes a loop without partitions, but it serves a share of the clients.

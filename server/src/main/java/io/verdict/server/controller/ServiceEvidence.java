@@ -74,6 +74,11 @@ final class ServiceEvidence {
     return getMeasurements(nodeId).keySet();
   }
 
+  boolean isHeardByAllWitnesses(int nodeId) {
+    return measurements.containsKey(nodeId)
+        && getMeasurements(nodeId).values().stream().noneMatch(PeerMeasurement::silent);
+  }
+
   /** Half of the witnesses suffice, since a stalled event loop may share groups with only some. */
   @Nullable Symptom findSilence(int nodeId) {
     List<Integer> witnessIds =

@@ -66,6 +66,11 @@ final class ServiceRecord {
     return onsetNanos - other.demotionNanos < 2 * timing.getSettleNanos();
   }
 
+  /** The time for which a broker was down does not count towards its recovery. */
+  void recordReturn(long nowNanos) {
+    symptomSeenNanos = nowNanos;
+  }
+
   /** Takes the current observation, and returns whether the impairment has changed. */
   boolean updateSymptom(@Nullable Symptom observed, long nowNanos) {
     if (observed == null) {

@@ -2,7 +2,9 @@ package io.verdict.server.raft;
 
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.NodeIdentity;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkProbe {
   private static final int WINDOW_ROUND_COUNT = 30;
+
+  /** A response names no heartbeat, so a round trip longer than this may be underestimated. */
   private static final int RESEND_ROUND_COUNT = 20;
 
   final int nodeId;
@@ -24,17 +28,10 @@ final class LinkProbe {
   private final long[] sortedSampleNanos = new long[WINDOW_ROUND_COUNT];
   private int nextSampleIndex;
   private @Nullable Connection connection;
+  private @Nullable NodeIdentity measuredIdentity;
   private boolean hasResponded;
   private boolean isPending;
   private int pendingRoundCount;
-
-  /**
-   * The heartbeats without a response. Responses name no request, so all precede the next
-   * measurement.
-   */
-  private int unansweredCount;
-
-  private int drainRoundCount;
   private int silentRoundCount;
   private long sendNanos;
   private long lastReceiveNanos;
@@ -74,8 +71,11 @@ final class LinkProbe {
     if (!current.equals(connection)) {
       connection = current;
       isPending = false;
+    }
+    NodeIdentity identity = current.getPeer().node();
+    if (!Objects.equals(identity, measuredIdentity)) {
+      measuredIdentity = identity;
       lastRoundTripNanos = 0;
-      unansweredCount = 0;
       Arrays.fill(sampleNanos, 0);
     }
     // A heartbeat that is queued behind bulk data is late, but the peer still acknowledges that.
@@ -84,25 +84,18 @@ final class LinkProbe {
     lastReceiveNanos = current.getLastReceiveNanos();
     addSample(Math.max(lastRoundTripNanos, isPending ? nowNanos - sendNanos : 0));
     if (!isPending) {
-      if (unansweredCount > 0 && drainRoundCount++ <= RESEND_ROUND_COUNT + 2) {
-        return;
-      }
-      unansweredCount = 0;
       isPending = true;
       pendingRoundCount = 0;
       sendNanos = nowNanos;
       toleranceNanos = getRoundTripNanos(90);
     }
     if (pendingRoundCount++ % RESEND_ROUND_COUNT == 0) {
-      unansweredCount++;
       current.send(new Heartbeat(host.getStore().getSyncedWalPosition()));
     }
   }
 
   void recordResponse() {
     hasResponded = true;
-    unansweredCount--;
-    drainRoundCount = 0;
     if (isPending) {
       isPending = false;
       silentRoundCount = 0;

@@ -9,7 +9,6 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.server.node.NodeLoop;
 import io.verdict.testkit.cluster.CommitLoad.Latencies;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
@@ -69,16 +68,11 @@ class PartitionLeadershipTest {
 
   @Test
   void keepsBrokerDemotedWhoseRoundTripSpansSeveralProbes() {
-    for (int delayMillis = 200; delayMillis <= 2_600; delayMillis += 200) {
-      scenario.network.setSendDelay(broker.getHost(), ofMillis(delayMillis));
+    scenario.network.setSendDelay(broker.getHost(), ofMillis(2_600));
+
+    for (int step = 0; step < 60; step++) {
       scenario.runFor(ofMillis(500));
-    }
-    scenario.runFor(ofSeconds(6));
-    var monitor = findPeerLoop().raft().getPeerMonitor();
-    for (int step = 0; step < 20; step++) {
-      scenario.runFor(ofMillis(500));
-      assertThat(monitor.getRoundTripNanos(broker.getNodeId()) / 1_000_000)
-          .isBetween(2_600L, 2_610L);
+
       assertThat(scenario.cluster.getMetadata().isInService(broker.getNodeId())).isFalse();
     }
   }
@@ -168,10 +162,13 @@ class PartitionLeadershipTest {
     assertDemoted(broker, Cause.UNRESPONSIVE);
   }
 
-  @Test
-  void movesNothingForOneFailedLink() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesNothingForOneFailedLink(boolean endsAtMetadataLeader) {
+    SimulatedNode target =
+        endsAtMetadataLeader ? scenario.cluster.findLeader(GroupIds.METADATA) : findPeer(broker);
     long epochSum = sumLeaderEpochs();
-    scenario.network.blockLink(broker.getHost(), findPeer(broker).getHost());
+    scenario.network.blockLink(broker.getHost(), target.getHost());
     assertCalmAfterTwoSeconds();
     assertThat(sumLeaderEpochs()).isEqualTo(epochSum);
   }
@@ -279,15 +276,6 @@ class PartitionLeadershipTest {
         .map(partition -> scenario.cluster.getHosts(partition.groupId()).get(0))
         .distinct()
         .toList();
-  }
-
-  private NodeLoop findPeerLoop() {
-    PartitionMetadata partition =
-        scenario.cluster.getMetadata().getPartitions().stream()
-            .filter(candidate -> candidate.targetNodeIds()[0] == broker.getNodeId())
-            .findFirst()
-            .orElseThrow();
-    return scenario.cluster.nodes.get(partition.targetNodeIds()[1]).findLoop(partition.groupId());
   }
 
   private SimulatedNode findPeer(SimulatedNode node) {
