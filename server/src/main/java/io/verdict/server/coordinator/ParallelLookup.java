@@ -21,6 +21,9 @@ final class ParallelLookup {
   /** The remaining work that justifies one more thread. */
   private static final long NANOS_PER_THREAD = MICROSECONDS.toNanos(200);
 
+  /** How long the caller reads alone in any case. */
+  private static final long SERIAL_PHASE_NANOS = MICROSECONDS.toNanos(500);
+
   private static final int MAX_HELPER_COUNT = 15;
 
   /** Reads one key. It is called concurrently. */
@@ -52,7 +55,7 @@ final class ParallelLookup {
       long elapsedNanos = ticker.read() - startNanos;
       int remainingCount = keys.size() - lookup.nextIndex.get();
       long helperCount =
-          elapsedNanos < NANOS_PER_THREAD
+          elapsedNanos < SERIAL_PHASE_NANOS
               ? 0
               : Math.min(
                   Math.min(MAX_HELPER_COUNT, remainingCount - 1),

@@ -43,8 +43,12 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   /** More sorted runs lower the write amplification, but each adds a probe to every lookup. */
   private static final int SORTED_RUN_TARGET = 8;
 
-  /** With the default of 4 KiB, finding the partition doubles the cost of a lookup. */
-  private static final int FILTER_PARTITION_BYTES = 64 << 10;
+  /**
+   * A lookup whose filter is not cached reads one partition per sorted run. 64 KiB would save a
+   * quarter of a cached lookup's CPU time, but saturate the disk otherwise; see
+   * journal/key-store.md.
+   */
+  private static final int FILTER_PARTITION_BYTES = 4 << 10;
 
   static {
     loadNativeLibrary();

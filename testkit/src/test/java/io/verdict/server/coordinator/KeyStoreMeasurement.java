@@ -78,7 +78,7 @@ class KeyStoreMeasurement {
       long startNanos = System.nanoTime();
       cluster.startNode(nodeId);
       while (!cluster.isVoter(nodeId)) {
-        reportPhase("rebuild", startLoad(cluster, COMMITS_PER_SECOND / 10, 10));
+        reportPhase("rebuild", startLoad(cluster, COMMITS_PER_SECOND, 5));
       }
       long rebuiltBytes =
           MeasuredControllers.measureDiskBytes(

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class MeasuredControllers implements AutoCloseable {
   static final int NODE_COUNT = 3;
   static final int SHARD_COUNT = 5;
+  private static final int LOOP_COUNT = 4;
 
   final CoordinatorClient client;
   private final Path directory;
@@ -85,7 +86,8 @@ final class MeasuredControllers implements AutoCloseable {
 
   void startNode(int nodeId) throws IOException {
     Address address = controllers.get(nodeId).address();
-    NettyNetwork network = new NettyNetwork("node" + nodeId, 1, MeasuredControllers::haltProcess);
+    NettyNetwork network =
+        new NettyNetwork("node" + nodeId, LOOP_COUNT, MeasuredControllers::haltProcess);
     ThreadWorkerFactory workers =
         new ThreadWorkerFactory("node" + nodeId, MeasuredControllers::haltProcess);
     RocksDbStoreFactory stores =
@@ -152,7 +154,11 @@ final class MeasuredControllers implements AutoCloseable {
 
   /** Returns whether the node's current data directory is a voter of every shard. */
   boolean isVoter(int nodeId) {
-    NodeLoop loop = nodes.get(nodeId).node().getServingLoops().join().get(0);
+    return nodes.get(nodeId).node().getServingLoops().join().stream()
+        .allMatch(loop -> isVoter(nodeId, loop));
+  }
+
+  private static boolean isVoter(int nodeId, NodeLoop loop) {
     ReplicaId self = new ReplicaId(nodeId, loop.context().identity().directoryId());
     return CompletableFuture.supplyAsync(
             () ->
