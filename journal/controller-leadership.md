@@ -1,0 +1,59 @@
+# Leading the elected groups from controllers that serve well
+
+## Problem
+
+A controller kept its leaderships while it sent heartbeats. With stalled key store reads, resolutions
+took 33 s. Sending 200 ms late, it raised the median of all checkouts from 68 to 453 ms. A pause was
+detected after 800 ms.
+
+## Decisions
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Each group's replicas exchange reports, and the leader demotes itself | the metadata leader judges, as for brokers | shards must not depend on the metadata log, and its leader may be the slow node |
+| A node's score is its round trip to a majority | the leader's round trips alone | those cannot tell a slow leader from a slow network. A slow minority lengthens only its own scores |
+| A link's round trip is the longer of its two ends' values | the node's own | a throttled node measures only while it runs |
+| A timeout of 200 ms, up to 800 ms while two controllers pause | a fixed 800 ms | a wrong suspicion costs one election of about 10 ms, but on a saturated machine the successor pauses too |
+| A cooldown after a demotion for slowness, extended while the successor is slow | none | load that makes every leader slow moves its shard once a minute at most |
+| Ranks skip the failed leader and impaired nodes | fixed ranks | saves 30 ms, since the failed leader usually has rank 0 |
+
+## Results
+
+Longest commit of a steady load in the simulator, with five controllers (`ControllerLeadershipTest`):
+below 60 ms after a kill, 260 ms after a pause, and 300 ms after two power losses. Commit latency
+over 300 simulated seconds of storm, at 50 commits/s, one seed:
+
+| Further fault | p50 | p99 | Maximum | Elections |
+|---|---|---|---|---|
+| None | 252 ms | 350 ms | 544 ms | 0 |
+| All four groups deposed every 3 s | 259 ms | 587 ms | 867 ms | 400 |
+| A shard's leader killed every 20 s | 255 ms | 448 ms | 793 ms | 32 |
+| A shard's leader paused every 20 s | 255 ms | 461 ms | 821 ms | 28 |
+
+On real processes (5 controllers, 9 brokers, 20,000 checkouts/s, a busy machine, one run), from the
+injection until the successor was elected:
+
+| Fault | Time | Detected as |
+|---|---|---|
+| Kill | 147 ms, of which the vote took 6 ms | a closed connection |
+| Pause | 246 ms | silence |
+| Sends 200 ms late | 204 ms | silence, at the onset |
+| Runs 10% of the time | 1.3 s | silence |
+| Stalled reads | 1.2 s | a stalled store |
+| Loses 5% of its packets (another run) | 1.7 s | retransmissions |
+
+## Wrong guesses
+
+- **That round trips show packet loss.** A busy connection repairs a loss within 2 ms, so the lossy
+  leader stayed. The reports now carry the host's share of retransmissions.
+- **That a node can time its own slowness in active time.** That clock stops while the node is
+  throttled, so it was not demoted within 2 s.
+- **That an adaptive timeout is enough on a saturated machine.** At a load average of 90 on 32 cores
+  there were 7 needless elections in 130 s. Four replaced a leader that was less than 1 s old: it had a
+  backlog, and after a restart about 100 classes to load. A successor now has the longest timeout for
+  1.5 s, and is not demoted for slowness for 3 s. A second failure within that time costs 800 ms.
+
+## Not built
+
+Announcing a leader before its first entry commits, and queueing requests until then, would save about
+one round trip. The elections' p99 is within its target without that.
