@@ -368,6 +368,12 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     @Override
     public void onOpen(int nodeId, IntStream interruptedGroupIds) {
       subscriptions.subscribeToAll();
+      if (role == Role.NODE && getControllerAddress(nodeId) != null) {
+        // A shard's new leader is busy, and a lost handshake packet would cost a second.
+        for (int groupId = 0; groupId < electedLeaders.length; groupId++) {
+          pool.getConnection(nodeId, groupId);
+        }
+      }
       listeners.forEach(listener -> listener.onConnectionOpen(nodeId));
       interruptedGroupIds
           .filter(groupId -> getLeaderId(groupId) == nodeId)

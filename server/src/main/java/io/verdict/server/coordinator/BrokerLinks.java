@@ -40,7 +40,10 @@ final class BrokerLinks {
             context.loop(), connectionCount -> connectionCount * PacedSender.PACKET_INTERVAL_NANOS);
   }
 
-  /** A new leader's pushes to a broker are dropped until its first handshake with that broker. */
+  /**
+   * Messages to a broker are dropped until the first handshake with it, so a loop connects while
+   * its shards still follow.
+   */
   void openConnections() {
     for (BrokerMetadata broker : cluster.getMetadata().getBrokers()) {
       if (broker.alive()) {

@@ -405,6 +405,9 @@ public final class Coordinator {
 
     @Override
     public void onMetadataChange(int[] changedGroupIds) {
+      if (!ownedShards.isEmpty()) {
+        brokers.openConnections();
+      }
       ClusterDescription description = cluster.getDescription();
       if (description != null) {
         setTargetVoters(description);

@@ -22,7 +22,7 @@ record ShardLeader(
       BrokerLinks brokers,
       DeferralMarker deferralMarker,
       CoordinatorConfig config) {
-    brokers.openConnections();
+
     LeaderLog log = new LeaderLog(replica, context, config, state);
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());

@@ -154,7 +154,8 @@ final class HandoverPolicy {
         .map(Replicator::getNodeId)
         .min(
             Comparator.comparing((Integer nodeId) -> !health.isHealthyFor(nodeId, 0))
-                .thenComparing(nodeId -> !health.isHealthyFor(nodeId, timing.getMemoryNanos()))
+                .thenComparing(
+                    nodeId -> !health.isHealthyFor(nodeId, host.getConfig().rebalanceDelayNanos()))
                 .thenComparing(this::getRank))
         .ifPresent(
             nodeId -> {

@@ -56,10 +56,18 @@ record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
     return -1;
   }
 
-  /** Returns 0 for a group's preferred leader. Consecutive groups prefer different nodes. */
+  /**
+   * Returns 0 for a group's preferred leader. Consecutive groups prefer consecutive nodes. Further
+   * ranks alternate between both sides of that node, so that two failures burden two survivors.
+   */
   int getRank(int nodeId, int groupId) {
     int voterIndex = findVoterIndex(nodeId);
-    return voterIndex < 0 ? voters.size() : Math.floorMod(voterIndex - groupId, voters.size());
+    int voterCount = voters.size();
+    if (voterIndex < 0) {
+      return voterCount;
+    }
+    int distance = Math.floorMod(voterIndex - groupId, voterCount);
+    return Math.max(0, Math.min(2 * distance - 1, 2 * (voterCount - distance)));
   }
 
   List<ReplicaId> getReplicaIds() {

@@ -3,8 +3,11 @@ package io.verdict.testkit.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
+import io.verdict.protocol.net.Connection;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +30,19 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void everyPossibleSuccessorIsConnectedWithEveryBroker() {
+    for (SimulatedNode controller : scenario.cluster.controllers) {
+      for (SimulatedNode broker : scenario.cluster.brokers) {
+        ClusterView shardView = controller.findLoop(1).context().cluster();
+        ClusterView brokerView = broker.getLoops().get(0).context().cluster();
+        assertThat(shardView.getConnection(broker.getNodeId(), GroupIds.FIRST_PARTITION))
+            .matches(Connection::isOpen);
+        assertThat(brokerView.getConnection(controller.getNodeId(), 1)).matches(Connection::isOpen);
+      }
+    }
+  }
+
+  @Test
   void pausedLeaderIsReplacedAfterTheTimeout() {
     assertThat(measureLongestCommit(shardLeader.getProcess()::pause)).isLessThan(260);
   }
@@ -36,6 +52,7 @@ class ControllerLeadershipTest {
     Runnable fault = () -> scenario.cluster.nodes.subList(1, 3).forEach(SimulatedNode::losePower);
 
     assertThat(measureLongestCommit(fault)).isLessThan(300);
+    assertThat(getLeaderIds()).containsExactly(0, 0, 3, 3);
   }
 
   @Test
