@@ -22,7 +22,7 @@ otherwise cost a detection.
 
 On real processes all 60 transactions commit, whether the link leads to a shard's leader or to the
 metadata leader. Detection took 1.0 s at most in one run with four affected event loops, which is the
-sum of the ping interval (350 ms), its timeout (200 ms) and the confirmation (300 ms).
+sum of the ping interval (350 ms), its timeout (200 ms) and the confirmation (then 300 ms, now 200 ms).
 
 ## Wrong guesses
 
@@ -31,6 +31,7 @@ sum of the ping interval (350 ms), its timeout (200 ms) and the confirmation (30
   that drops only large packets. Now only an answer to a ping counts.
 - **That received bytes show a working link.** A controller's announcements keep arriving while the
   other direction is blocked. Controllers are therefore always pinged, and brokers only when silent.
+  A broker's position reports had the same effect, and delayed one detection to 3.3 s; they do not count.
 
 ## Limits
 

@@ -3,6 +3,7 @@ package io.verdict.protocol.routing;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.ControllerMessage.Pong;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage.PositionReport;
 import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
@@ -83,7 +84,9 @@ final class NetworkPath {
         : null;
   }
 
-  /** Counts any received message as a response. That is valid unless the node sends unasked. */
+  /**
+   * Counts received messages as responses. A controller's announcements would make that invalid.
+   */
   void recordTraffic() {
     if (hasReceivedMessage) {
       hasReceivedMessage = false;
@@ -170,7 +173,8 @@ final class NetworkPath {
 
     @Override
     public void onMessage(Connection source, Message message) {
-      hasReceivedMessage = true;
+      // Every node sends its position unasked, also while it receives nothing.
+      hasReceivedMessage |= !(message instanceof PositionReport);
       if (message instanceof TunnelMessage tunnelMessage) {
         tunnels.handleMessage(source, tunnelMessage);
         return;

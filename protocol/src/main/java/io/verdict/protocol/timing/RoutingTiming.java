@@ -14,7 +14,7 @@ public record RoutingTiming(Timing timing) {
 
   /** Returns how long a new direct connection may take once the node has answered via a relay. */
   public long getConfirmationNanos() {
-    return timing.getRoundTripNanos() + timing.getResponseNanos();
+    return timing.getResponseNanos();
   }
 
   /** Returns the delay between relays once several have failed, so the node is probably down. */

@@ -18,6 +18,7 @@ import io.verdict.server.gateway.RemoteClient;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.PacedSender;
+import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class VoteSender implements ClusterView.Listener {
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> getPartition;
   private final PacedSender sender;
+  private final ShardPacketBudget budget;
 
   /** Kept until they are decided, so that a shard's new leader need not wait for producers. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
@@ -41,6 +43,7 @@ final class VoteSender implements ClusterView.Listener {
   VoteSender(LoopContext context, IntFunction<@Nullable Partition> getPartition) {
     this.context = context;
     this.getPartition = getPartition;
+    budget = new ShardPacketBudget(context.cluster());
     sender = new PacedSender(context.loop(), connectionCount -> computeIntervalNanos());
   }
 
@@ -117,7 +120,7 @@ final class VoteSender implements ClusterView.Listener {
 
   /** Gives every loop of every broker an equal share of a shard's packet rate. */
   private long computeIntervalNanos() {
-    return PacedSender.PACKET_INTERVAL_NANOS
+    return budget.getPacketIntervalNanos()
         * context.cluster().getMetadata().getBrokers().size()
         * context.loopCount();
   }

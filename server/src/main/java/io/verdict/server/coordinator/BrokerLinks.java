@@ -15,6 +15,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.PacedSender;
+import io.verdict.server.runtime.ShardPacketBudget;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,10 @@ final class BrokerLinks {
   BrokerLinks(LoopContext context) {
     cluster = context.cluster();
     clock = context.loop();
+    ShardPacketBudget budget = new ShardPacketBudget(cluster);
     sender =
         new PacedSender(
-            context.loop(), connectionCount -> connectionCount * PacedSender.PACKET_INTERVAL_NANOS);
+            context.loop(), connectionCount -> connectionCount * budget.getPacketIntervalNanos());
   }
 
   /**

@@ -14,9 +14,6 @@ import java.util.function.IntToLongFunction;
  * for one connection share a packet. Below that rate it adds no delay.
  */
 public final class PacedSender {
-  /** A shard's leader sends 20,000 packets per second to all brokers, and receives as many. */
-  public static final long PACKET_INTERVAL_NANOS = 50_000;
-
   private static final long MAX_INTERVAL_NANOS = 20_000_000;
 
   private record QueuedMessage(Connection connection, Message message) {}

@@ -8,6 +8,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
+import io.verdict.server.runtime.ShardPacketBudget;
 import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,20 @@ class ControllerLeadershipTest {
         assertThat(brokerView.getConnection(controller.getNodeId(), 1)).matches(Connection::isOpen);
       }
     }
+  }
+
+  @Test
+  void twoShardsOnOneControllerShareItsPacketRate() {
+    ShardPacketBudget budget =
+        new ShardPacketBudget(
+            scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster());
+
+    shardLeader.getProcess().pauseFor(Duration.ofSeconds(1));
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(budget.getPacketIntervalNanos()).isEqualTo(100_000);
+
+    scenario.runFor(FAULT_DURATION);
+    assertThat(budget.getPacketIntervalNanos()).isEqualTo(50_000);
   }
 
   @Test
