@@ -49,8 +49,8 @@ record LocalCluster(List<LocalNode> nodes) {
 
   /**
    * The shape of a new cluster. Node ids count from 1, controllers first, and node {@code id}
-   * listens on {@code basePort + id - 1}. The controllers' HTTP ports follow, and brokers that are
-   * added later come after those.
+   * listens on {@code basePort + id - 1}. The nodes' HTTP ports follow. Brokers that are added
+   * later come after those, and have none.
    *
    * @param settings further settings of every node
    */
@@ -65,7 +65,7 @@ record LocalCluster(List<LocalNode> nodes) {
     }
 
     static int getPortCount(int controllerCount, int brokerCount) {
-      return 2 * controllerCount + brokerCount;
+      return 2 * (controllerCount + brokerCount);
     }
 
     int getNodeCount() {
@@ -230,9 +230,10 @@ record LocalCluster(List<LocalNode> nodes) {
             Setting.DATA_DIR,
             "data",
             Setting.LISTENER,
-            layout.getAddress(followsHttpPorts ? nodeId + layout.controllerCount() : nodeId),
+            layout.getAddress(
+                followsHttpPorts ? nodeId + firstHttpPort - layout.basePort() : nodeId),
             Setting.HTTP_LISTENER,
-            isController ? "127.0.0.1:" + (firstHttpPort + nodeId - 1) : "",
+            followsHttpPorts ? "" : "127.0.0.1:" + (firstHttpPort + nodeId - 1),
             Setting.BROKER_RACK,
             isController ? "" : "rack-" + nodeId % RACK_COUNT)
         .forEach((setting, value) -> settings.put(setting.getKey(), value));

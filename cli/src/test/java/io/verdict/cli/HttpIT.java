@@ -49,18 +49,7 @@ class HttpIT {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.startCluster(1, 1);
-    LocalNode brokerNode = cluster.processes().getNode(2);
-    assertThat(brokerNode.readHttpUrl()).isNull();
-    brokerNode.killProcess();
-    Files.writeString(
-        brokerNode.directory().resolve(LocalNode.CONFIG_FILE),
-        "http.listener=127.0.0.1:"
-            + FreePorts.reserveRange(1)
-            + "\nhttp.allowed.hosts=support.example\n"
-            + Files.readString(brokerNode.directory().resolve(LocalNode.CONFIG_FILE))
-                .replace("http.listener=\n", ""));
-    cluster.processes().startCluster();
+    cluster = TestCluster.startCluster(1, 1, Map.of("http.allowed.hosts", "support.example"));
     controller = createProbe(cluster, 1);
     broker = createProbe(cluster, 2);
     assertThat(

@@ -66,6 +66,19 @@ record HttpProbe(HttpClient client, String url, List<String> headers) {
             .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
   }
 
+  Reply postCommit(String body) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(URI.create(url + "/v1/commit"))
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  /** Commits one record, whose fields are JSON with single quotes. */
+  Reply commitRecord(String key, String recordFields) throws Exception {
+    return postCommit(
+        "{'key': '%s', 'records': [{%s}]}".formatted(key, recordFields).replace('\'', '"'));
+  }
+
   private Reply sendRequest(HttpRequest.Builder request) throws Exception {
     for (int index = 0; index < headers.size(); index += 2) {
       request.header(headers.get(index), headers.get(index + 1));

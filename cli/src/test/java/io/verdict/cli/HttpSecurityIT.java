@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -125,6 +127,39 @@ class HttpSecurityIT {
     MonitoringTools.checkSuccess(
         MonitoringTools.startBrowser(
             "signIn", anonymous.url(), "viewer", SecureCluster.USER_PASSWORD));
+  }
+
+  @Test
+  void authorizesACommitWithoutReportingAFailure() throws Exception {
+    String record = "'topic': 'orders', 'value': 'paid'";
+    HttpProbe shop =
+        createUser(
+            "shop", "--operation write --topic orders", "--operation write --key shop- --prefix");
+    HttpProbe withoutTopic = createUser("no-topic", "--operation write --key shop- --prefix");
+    assertThat(shop.commitRecord("other-1", record).getField("reason")).isEqualTo("NOT_AUTHORIZED");
+    assertThat(withoutTopic.commitRecord("shop-2", record).getField("reason"))
+        .isEqualTo("NOT_AUTHORIZED");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> shop.commitRecord("shop-1", record).statusCode() == 200);
+    assertThat(
+            anonymous
+                .withPassword("shop", "wrong-password")
+                .commitRecord("shop-3", record)
+                .getField("reason"))
+        .isEqualTo("NOT_AUTHENTICATED");
+
+    secure.runAdminCommand("user delete shop");
+    await()
+        .untilAsserted(
+            () -> {
+              HttpProbe.Reply reply = shop.commitRecord("shop-1", record);
+              assertThat(reply.statusCode()).isEqualTo(202);
+              assertThat(reply.body()).contains("UNKNOWN", "NOT_AUTHENTICATED");
+            });
+    for (String key : List.of("other-1", "shop-2", "shop-3")) {
+      assertThat(createProbe("admin").lookupKey(key).getField("outcome")).isEqualTo("NOT_FOUND");
+    }
   }
 
   private static HttpProbe createUser(String name, String... aclOptions) throws IOException {

@@ -3,54 +3,31 @@ package io.verdict.server.http;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
-import io.verdict.protocol.security.ScramUser;
-import io.verdict.protocol.security.ScramVerifier;
 import io.verdict.server.security.NodeAuthenticator;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates requests, applies the ACLs, and rejects requests made by other web sites. */
 final class AccessControl {
   private static final ThrottledLog FAILURES = new ThrottledLog(AccessControl.class);
   private static final String BASIC_PREFIX = "Basic ";
-  private static final int MAX_PENDING_PASSWORD_CHECKS = 64;
-
-  /** Checked for an unknown user, so that the rejection takes about as long as for a known one. */
-  private static final ScramVerifier ABSENT_VERIFIER =
-      new ScramVerifier(
-          new ScramUser("absent", "SCRAM-SHA-512"),
-          new byte[1],
-          ScramVerifier.MIN_ITERATION_COUNT,
-          new byte[1],
-          new byte[1]);
 
   private final ObservedNode node;
   private final @Nullable NodeAuthenticator authenticator;
   private final List<String> hostNames;
-  private final Executor passwordExecutor =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_PENDING_PASSWORD_CHECKS),
-          new DefaultThreadFactory("http-password", true));
+  private final PasswordChecker passwords = new PasswordChecker();
 
   AccessControl(
       ObservedNode node, @Nullable NodeAuthenticator authenticator, List<String> hostNames) {
@@ -98,11 +75,23 @@ final class AccessControl {
     return CompletableFuture.completedFuture(principal);
   }
 
-  /** Fails unless an ACL allows the operation. */
+  /** Fails unless an ACL allows the operation on each of {@code names}. */
   CompletableFuture<Void> authorizeRequest(
-      String principal, Operation operation, ResourceType type, String name) {
+      String principal, Operation operation, ResourceType type, String... names) {
+    if (authenticator == null) {
+      return CompletableFuture.completedFuture(null);
+    }
     return node.queryFirstLoop(
-            loop -> loop.context().authorizer().authorizeRequest(principal, operation, type, name))
+            loop ->
+                Stream.of(names)
+                    .map(
+                        name ->
+                            loop.context()
+                                .authorizer()
+                                .authorizeRequest(principal, operation, type, name))
+                    .filter(error -> error != ErrorCode.NONE)
+                    .findFirst()
+                    .orElse(ErrorCode.NONE))
         .thenAccept(
             error -> {
               if (error == ErrorCode.NOT_AUTHORIZED) {
@@ -144,16 +133,15 @@ final class AccessControl {
               }
               return verifierSource.findVerifiers(0, userName);
             })
-        .thenApplyAsync(
-            verifiers -> {
-              if ((verifiers.isEmpty() ? List.of(ABSENT_VERIFIER) : verifiers)
-                  .stream().noneMatch(verifier -> verifier.matchesPassword(credentials.get(1)))) {
+        .thenCompose(verifiers -> passwords.checkPassword(verifiers, credentials.get(1)))
+        .thenApply(
+            matches -> {
+              if (!matches) {
                 FAILURES.logEvent(() -> "HTTP authentication failed for user '" + userName + "'");
                 throw createRejection("The user name or password is wrong");
               }
               return Acl.PRINCIPAL_PREFIX + userName;
-            },
-            passwordExecutor);
+            });
   }
 
   /** Returns the user name and the password. */

@@ -58,6 +58,14 @@ final class HttpError extends RuntimeException {
     return new HttpError(500, "INTERNAL", "The request failed; see the node's log");
   }
 
+  int getStatusCode() {
+    return statusCode;
+  }
+
+  String getCode() {
+    return code;
+  }
+
   Response toResponse() {
     return Response.createJson(statusCode, new Body(code, getMessage()));
   }

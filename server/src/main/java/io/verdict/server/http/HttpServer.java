@@ -1,6 +1,5 @@
 package io.verdict.server.http;
 
-import com.google.common.base.Suppliers;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -13,13 +12,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Address;
 import io.verdict.server.security.NodeAuthenticator;
@@ -31,16 +28,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts HTTP connections on a thread of its own, so that they cannot delay the event loops. */
+/** Accepts HTTP connections on threads of their own, so that they cannot delay the event loops. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the connection.
 public final class HttpServer extends ChannelInitializer<Channel> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
-  private static final int MAX_CONNECTIONS = 256;
-  private static final int MAX_BODY_BYTES = 8_192;
+  private static final int PROCESSORS_PER_THREAD = 4;
+
+  /** A connection carries one commit at a time, so this also bounds the commits in flight. */
+  private static final int MAX_CONNECTIONS = 10_000;
+
+  private static final int MAX_PENDING_QUERIES = 256;
 
   /** The time to send a request and receive its response, which also ends idle connections. */
   private static final long EXCHANGE_TIMEOUT_SECONDS = 30;
@@ -50,7 +52,10 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
 
   /** Separate from the connections, because a request continues after its client disconnects. */
-  private final Semaphore requestPermits = new Semaphore(MAX_CONNECTIONS);
+  private final Semaphore commitPermits = new Semaphore(MAX_CONNECTIONS);
+
+  private final Semaphore queryPermits = new Semaphore(MAX_PENDING_QUERIES);
+  private final Semaphore bodyBudget = BodyAggregator.createBudget();
 
   private HttpServer(Router router, @Nullable NodeAuthenticator authenticator) {
     this.router = router;
@@ -62,7 +67,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
    *
    * @param authenticator null for a node without TLS and authentication
    * @param hostNames the names by which a node without TLS may be addressed
-   * @param clientProperties those of an admin client with the node's own permissions
+   * @param clientProperties those of a client with the node's own permissions
    */
   public static void startServer(
       Address listener,
@@ -72,15 +77,14 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       Map<String, String> clientProperties)
       throws IOException {
     Router router =
-        new Router(
-            node,
-            new AccessControl(node, authenticator, hostNames),
-            Suppliers.memoize(() -> VerdictAdmin.open(clientProperties)));
+        new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(
                 new MultiThreadIoEventLoopGroup(
-                    1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory()))
+                    Math.max(1, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD),
+                    new DefaultThreadFactory("http", true),
+                    NioIoHandler.newFactory()))
             .channel(NioServerSocketChannel.class)
             .childHandler(new HttpServer(router, authenticator))
             .bind(listener.host(), listener.port())
@@ -107,19 +111,23 @@ public final class HttpServer extends ChannelInitializer<Channel> {
         .addLast(
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new HttpObjectAggregator(MAX_BODY_BYTES, true),
+            new BodyAggregator(bodyBudget),
             new ExchangeHandler());
   }
 
   private CompletableFuture<Response> handleRequest(Request request) {
+    boolean isCommit = request.isCommit();
+    Function<HttpError, Response> describeError =
+        isCommit ? CommitResponses::describeError : HttpError::toResponse;
+    Semaphore requestPermits = isCommit ? commitPermits : queryPermits;
     if (!requestPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(
-          HttpError.fromErrorCode(ErrorCode.OVERLOADED, MAX_CONNECTIONS + " requests are pending")
-              .toResponse());
+          describeError.apply(
+              HttpError.fromErrorCode(ErrorCode.OVERLOADED, "Too many requests are pending")));
     }
     return CompletableFuture.completedFuture(request)
         .thenCompose(router::routeRequest)
-        .exceptionally(failure -> HttpError.fromFailure(failure).toResponse())
+        .exceptionally(failure -> describeError.apply(HttpError.fromFailure(failure)))
         .whenComplete((response, failure) -> requestPermits.release());
   }
 
@@ -171,8 +179,11 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               message.uri(),
               message.headers(),
               ByteBuffer.wrap(ByteBufUtil.getBytes(message.content())),
-              tls == null ? null : tls.engine().getSession());
+              tls == null ? null : tls.engine().getSession(),
+              context.executor());
+      int chargedBytes = context.pipeline().get(BodyAggregator.class).takeChargedBytes();
       handleRequest(request)
+          .whenComplete((response, failure) -> bodyBudget.release(chargedBytes))
           .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
     }
 

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OutcomeApi {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeApi.class);
-  private static final String CREATION_TIME = "key_created_at";
+  static final String CREATION_TIME = "key_created_at";
 
   private final ObservedNode node;
   private final AccessControl access;
@@ -113,10 +113,6 @@ final class OutcomeApi {
   }
 
   CompletableFuture<Report> resolveOutcome(String principal, Request request) {
-    // A browser sends this type to another site only after a preflight, which is never granted.
-    if (!request.headers().get("Content-Type", "").matches("(?i)application/json\\s*(;.*)?")) {
-      throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json");
-    }
     JsonNode body = request.parseJsonBody();
     Instant creationTime = parseCreationTime(body.path(CREATION_TIME).textValue());
     CompletableFuture<Report> report;
@@ -159,7 +155,7 @@ final class OutcomeApi {
     return access.authorizeRequest(principal, operation, ResourceType.IDEMPOTENCY_KEY, key);
   }
 
-  private static @Nullable Instant parseCreationTime(@Nullable String text) {
+  static @Nullable Instant parseCreationTime(@Nullable String text) {
     return text == null ? null : KeyAge.parseCreationTime(CREATION_TIME, text);
   }
 
@@ -189,7 +185,7 @@ final class OutcomeApi {
         status.coverage());
   }
 
-  private static Report describeOutcome(FinalOutcome outcome) {
+  static Report describeOutcome(FinalOutcome outcome) {
     return outcome instanceof Aborted aborted
         ? new Report(
             "ABORTED",

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
@@ -19,17 +21,26 @@ import org.jspecify.annotations.Nullable;
  * A complete request, copied out of the channel's buffers.
  *
  * @param tlsSession null without TLS
+ * @param executor the thread of the connection
  */
 record Request(
     String method,
     String uri,
     HttpHeaders headers,
     ByteBuffer body,
-    @Nullable SSLSession tlsSession) {
+    @Nullable SSLSession tlsSession,
+    Executor executor) {
+  static final String COMMIT_PATH = "/v1/commit";
+
+  private static final Pattern JSON_TYPE = Pattern.compile("(?i)application/json\\s*(;.*)?");
   private static final int MAX_PARAMETER_COUNT = 16;
 
   String getPath() {
     return new QueryStringDecoder(uri).rawPath();
+  }
+
+  boolean isCommit() {
+    return getPath().equals(COMMIT_PATH);
   }
 
   /** Returns the only value of a required query parameter. */
@@ -66,6 +77,10 @@ record Request(
   }
 
   JsonNode parseJsonBody() {
+    // A browser sends this type to another site only after a preflight, which is never granted.
+    if (!JSON_TYPE.matcher(headers.get("Content-Type", "")).matches()) {
+      throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json");
+    }
     try {
       return Response.JSON.readTree(decodeText(body.duplicate()));
     } catch (JsonProcessingException exception) {

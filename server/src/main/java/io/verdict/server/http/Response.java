@@ -1,6 +1,7 @@
 package io.verdict.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -34,7 +35,11 @@ record Response(int statusCode, String contentType, String body) {
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
   static Response createJson(int statusCode, Object value) {
-    return new Response(statusCode, JSON_TYPE, JSON.valueToTree(value) + "\n");
+    try {
+      return new Response(statusCode, JSON_TYPE, JSON.writeValueAsString(value) + "\n");
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   static Response readResource(String name, String contentType) {

@@ -1,5 +1,6 @@
 package io.verdict.server.http;
 
+import com.google.common.base.Suppliers;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
@@ -16,6 +17,7 @@ final class Router {
   private final ObservedNode node;
   private final AccessControl access;
   private final OutcomeApi outcomes;
+  private final CommitApi commits;
   private final HealthMonitor health;
   private final Map<String, Response> resources =
       Map.of(
@@ -32,7 +34,9 @@ final class Router {
           "/openapi.yaml",
           Response.readResource("openapi.yaml", "application/yaml"));
 
-  Router(ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin) {
+  Router(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
+    Supplier<VerdictAdmin> admin = Suppliers.memoize(() -> VerdictAdmin.open(clientProperties));
+    commits = new CommitApi(access, clientProperties);
     this.node = node;
     this.access = access;
     outcomes = new OutcomeApi(node, access, admin);
@@ -42,7 +46,8 @@ final class Router {
 
   CompletableFuture<Response> routeRequest(Request request) {
     String path = request.getPath();
-    String expectedMethod = path.equals("/v1/resolve") ? "POST" : "GET";
+    String expectedMethod =
+        path.equals("/v1/resolve") || path.equals(Request.COMMIT_PATH) ? "POST" : "GET";
     if (!request.method().equals(expectedMethod)) {
       throw new HttpError(
           405, "METHOD_NOT_ALLOWED", "This path accepts " + expectedMethod + " only");
@@ -54,6 +59,9 @@ final class Router {
       return checkReadiness();
     }
     access.checkOrigin(request);
+    if (path.equals(Request.COMMIT_PATH)) {
+      return commits.commitRecords(request);
+    }
     return access
         .authenticateRequest(request)
         .thenCompose(principal -> routeAuthenticated(request, principal));

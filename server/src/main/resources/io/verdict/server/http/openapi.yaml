@@ -3,10 +3,31 @@ info:
   title: Verdict outcomes
   version: "1"
   description: >
-    Only a response with status 200 says anything about an outcome. Every request may be repeated.
+    Except for a commit, only a response with status 200 says anything about an outcome. Every request may be repeated.
     A node with security.protocol=PLAINTEXT needs no credentials.
 security: [{password: []}, {certificate: []}, {}]
 paths:
+  /v1/commit:
+    post:
+      operationId: commitRecords
+      summary: Commits records at most once per key. No response means UNKNOWN.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key, records]
+              additionalProperties: false
+              properties:
+                key: {type: string}
+                key_created_at: {type: string, format: date-time}
+                records: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Record"}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        "202": {$ref: "#/components/responses/Commit"}
+        "409": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus
@@ -55,7 +76,49 @@ components:
   securitySchemes:
     password: {type: http, scheme: basic, description: A SCRAM user's name and password.}
     certificate: {type: mutualTLS}
+  schemas:
+    Record:
+      type: object
+      required: [topic]
+      anyOf: [{required: [value]}, {required: [value_base64]}]
+      additionalProperties: false
+      properties:
+        topic: {type: string}
+        partition: {type: integer, minimum: 0}
+        timestamp: {type: integer, format: int64, minimum: 0}
+        key: {type: [string, "null"]}
+        key_base64: {type: [string, "null"], contentEncoding: base64}
+        value: {type: [string, "null"]}
+        value_base64: {type: [string, "null"], contentEncoding: base64}
+        headers:
+          type: array
+          items:
+            type: object
+            required: [key]
+            additionalProperties: false
+            properties:
+              key: {type: string}
+              value: {type: [string, "null"]}
+              value_base64: {type: [string, "null"], contentEncoding: base64}
   responses:
+    Commit:
+      description: 200, COMMITTED; 409, ABORTED; 202, UNKNOWN, so repeat the request or resolve the key.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [outcome]
+            properties:
+              outcome: {type: string, enum: [COMMITTED, ABORTED, UNKNOWN]}
+              handle: {type: string}
+              reason: {type: string}
+              detail: {type: string}
+              duplicate: {type: boolean, description: Another request committed the key.}
+              positions:
+                type: array
+                items:
+                  type: object
+                  properties: {topic: {type: string}, partition: {type: integer}, offset: {type: integer, format: int64}}
     Outcome:
       description: The state. OPEN and NOT_FOUND may still change; the others are final.
       content:

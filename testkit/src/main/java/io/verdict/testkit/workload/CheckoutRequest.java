@@ -166,11 +166,11 @@ final class CheckoutRequest {
   private void finishAttempt(Reply reply) {
     slot.finishAttempt();
     Handle handle = reply.handle();
-    if (reply.result() != Result.UNKNOWN || handle == null) {
-      handleOutcome(reply);
-    } else if (api == Api.COMMIT_RECORDS) {
-      unresolvedKeyHandle = handle;
+    if (reply.result() == Result.UNKNOWN && api == Api.COMMIT_RECORDS) {
+      unresolvedKeyHandle = handle == null ? unresolvedKeyHandle : handle;
       retryCheckout();
+    } else if (reply.result() != Result.UNKNOWN || handle == null) {
+      handleOutcome(reply);
     } else {
       resolveHandle(Call.RESOLVE, handle);
     }

@@ -100,6 +100,11 @@ final class LoadRunner {
             ? new NativeDriver(
                 workload, bootstrapServers, loop, createImpairedLoops(loop, generatorIndex))
             : new KafkaDriver(workload, bootstrapServers, loop);
+    if (!workload.producers().httpServers().isEmpty()) {
+      Workload.require(
+          workload.checkouts().isKeyed(), "producer.http.servers needs idempotency.keys = true");
+      driver = new HttpDriver(driver, workload.producers().httpServers(), loop);
+    }
     var random = new SplittableRandom(((long) workload.seed() << 32) + generatorIndex).split();
     var context =
         new LoadContext(

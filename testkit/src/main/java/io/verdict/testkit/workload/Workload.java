@@ -2,6 +2,7 @@ package io.verdict.testkit.workload;
 
 import com.google.common.hash.Hashing;
 import io.verdict.protocol.PropertiesFile;
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.trace.Tracer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,6 +91,7 @@ public record Workload(
       double skew,
       int maxInFlight,
       double replacementsPerSecond,
+      List<Address> httpServers,
       Map<String, String> properties) {}
 
   /** What the application does with a checkout. Fractions are of all checkouts. */
@@ -269,6 +271,13 @@ public record Workload(
         settings.takeNumber("producer.skew", 0, 10),
         settings.takeInt("producer.max.in.flight", 1000, 1, 100_000),
         settings.takeNumber("producer.replacements.per.second", 0, 10_000),
+        settings.takeValue(
+            "producer.http.servers",
+            "",
+            text ->
+                text.isEmpty()
+                    ? List.of()
+                    : Settings.splitList(text, ",").stream().map(Address::parse).toList()),
         settings.takeProperties("producer.property."));
   }
 

@@ -1,0 +1,147 @@
+package io.verdict.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Utf8;
+import io.verdict.protocol.transaction.Limits;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
+
+/** The body of {@code POST /v1/commit}. Nothing is coerced, so no value is stored altered. */
+record CommitRequest(
+    String key, @Nullable Instant keyCreationTime, List<ProducerRecord<byte[], byte[]>> records) {
+  private static final Set<String> FIELDS = Set.of("key", OutcomeApi.CREATION_TIME, "records");
+  private static final Set<String> RECORD_FIELDS =
+      Set.of(
+          "topic",
+          "partition",
+          "timestamp",
+          "key",
+          "key_base64",
+          "value",
+          "value_base64",
+          "headers");
+  private static final Set<String> HEADER_FIELDS = Set.of("key", "value", "value_base64");
+
+  /**
+   * Converts {@code body}.
+   *
+   * @throws IllegalArgumentException that names the invalid field
+   */
+  static CommitRequest parseBody(JsonNode body) {
+    checkFields(body, FIELDS);
+    String key = requireText(body, "key");
+    Limits.checkKey("key", key);
+    if (!body.path("records").isArray() || body.path("records").isEmpty()) {
+      throw new IllegalArgumentException("'records' must be an array of one or more records");
+    }
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (JsonNode record : body.path("records")) {
+      try {
+        records.add(parseRecord(record));
+      } catch (IllegalArgumentException defect) {
+        throw new IllegalArgumentException(
+            "records[%d]: %s".formatted(records.size(), defect.getMessage()), defect);
+      }
+    }
+    return new CommitRequest(
+        key, OutcomeApi.parseCreationTime(findText(body, OutcomeApi.CREATION_TIME)), records);
+  }
+
+  private static ProducerRecord<byte[], byte[]> parseRecord(JsonNode record) {
+    checkFields(record, RECORD_FIELDS);
+    if (!record.has("value") && !record.has("value_base64")) {
+      throw new IllegalArgumentException(
+          "'value' or 'value_base64' is required; null is a tombstone");
+    }
+    if (record.hasNonNull("headers") && !record.path("headers").isArray()) {
+      throw new IllegalArgumentException("'headers' must be an array");
+    }
+    List<Header> headers = new ArrayList<>();
+    for (JsonNode header : record.path("headers")) {
+      checkFields(header, HEADER_FIELDS);
+      headers.add(
+          new RecordHeader(requireText(header, "key"), findBytes(header, "value", "value_base64")));
+    }
+    Long partition = findInteger(record, "partition", Integer.MAX_VALUE);
+    return new ProducerRecord<>(
+        requireText(record, "topic"),
+        partition == null ? null : partition.intValue(),
+        findInteger(record, "timestamp", Long.MAX_VALUE),
+        findBytes(record, "key", "key_base64"),
+        findBytes(record, "value", "value_base64"),
+        headers);
+  }
+
+  private static void checkFields(JsonNode object, Set<String> knownNames) {
+    if (!object.isObject()) {
+      throw new IllegalArgumentException("Expected an object, not " + object.getNodeType());
+    }
+    object
+        .fieldNames()
+        .forEachRemaining(
+            name -> {
+              if (!knownNames.contains(name)) {
+                throw new IllegalArgumentException("Unknown field '" + name + "'");
+              }
+            });
+  }
+
+  private static byte @Nullable [] findBytes(JsonNode object, String textName, String binaryName) {
+    String text = findText(object, textName);
+    String encoded = findText(object, binaryName);
+    if (encoded == null) {
+      return text == null ? null : text.getBytes(StandardCharsets.UTF_8);
+    } else if (text != null) {
+      throw new IllegalArgumentException(
+          "'%s' and '%s' exclude each other".formatted(textName, binaryName));
+    }
+    try {
+      return Base64.getDecoder().decode(encoded);
+    } catch (IllegalArgumentException defect) {
+      throw new IllegalArgumentException("'" + binaryName + "' is not standard Base64", defect);
+    }
+  }
+
+  private static String requireText(JsonNode object, String name) {
+    String text = findText(object, name);
+    if (text == null) {
+      throw new IllegalArgumentException("'" + name + "' is required");
+    }
+    return text;
+  }
+
+  private static @Nullable String findText(JsonNode object, String name) {
+    if (!object.hasNonNull(name)) {
+      return null;
+    } else if (!object.path(name).isTextual()) {
+      throw new IllegalArgumentException("'" + name + "' must be a string");
+    }
+    String text = object.path(name).textValue();
+    // This throws for an unpaired surrogate, which UTF-8 would replace.
+    int unused = Utf8.encodedLength(text);
+    return text;
+  }
+
+  private static @Nullable Long findInteger(JsonNode object, String name, long maximum) {
+    if (!object.hasNonNull(name)) {
+      return null;
+    }
+    JsonNode value = object.path(name);
+    if (!value.isIntegralNumber()
+        || !value.canConvertToLong()
+        || value.longValue() < 0
+        || value.longValue() > maximum) {
+      throw new IllegalArgumentException(
+          "'%s' must be an integer from 0 to %d".formatted(name, maximum));
+    }
+    return value.longValue();
+  }
+}

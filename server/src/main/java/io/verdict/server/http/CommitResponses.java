@@ -1,0 +1,52 @@
+package io.verdict.server.http;
+
+import io.verdict.client.Outcome;
+import io.verdict.client.RecordPosition;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The responses of {@code POST /v1/commit}. An error status reads as a failure, so it is given only
+ * if no copy of the request can have committed: the key is closed, or the request is malformed.
+ */
+final class CommitResponses {
+  private static final Set<Integer> MALFORMED_STATUS_CODES = Set.of(400, 405, 413, 415);
+
+  private record CommittedBody(
+      String outcome, String handle, boolean duplicate, List<RecordPosition> positions) {}
+
+  private record UnknownBody(
+      String outcome, @Nullable String handle, String reason, @Nullable String detail) {}
+
+  private CommitResponses() {}
+
+  static Response describeOutcome(Outcome outcome) {
+    return outcome.match(
+        committed ->
+            Response.createJson(
+                200,
+                new CommittedBody(
+                    "COMMITTED",
+                    committed.handle().toString(),
+                    committed.duplicate(),
+                    committed.positions())),
+        aborted -> Response.createJson(409, OutcomeApi.describeOutcome(aborted)),
+        unknown ->
+            Response.createJson(
+                202,
+                new UnknownBody(
+                    "UNKNOWN",
+                    unknown.handle().toString(),
+                    unknown.reason().name(),
+                    unknown.detail())));
+  }
+
+  /** Credentials, ACLs and load change, so an earlier copy may have passed where this one fails. */
+  static Response describeError(HttpError error) {
+    return MALFORMED_STATUS_CODES.contains(error.getStatusCode())
+        ? error.toResponse()
+        : Response.createJson(
+            202, new UnknownBody("UNKNOWN", null, error.getCode(), error.getMessage()));
+  }
+}
