@@ -2,13 +2,15 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 async function postCommit(nodeUrl, body) {
+  const cancellation = new AbortController();
+  const timer = setTimeout(() => cancellation.abort(), 3000);
   let response;
   try {
     response = await fetch(`${nodeUrl}/v1/commit`, {
       method: "POST",
       headers: { "Content-Type": "application/json" },
       body: JSON.stringify(body),
-      signal: AbortSignal.timeout(3000),
+      signal: cancellation.signal,
     });
     if ([200, 202, 409].includes(response.status)) {
       return await response.json();
@@ -16,6 +18,8 @@ async function postCommit(nodeUrl, body) {
   } catch (error) {
     // The order may have committed before the connection failed.
     return { outcome: "UNKNOWN", detail: error.message };
+  } finally {
+    clearTimeout(timer);
   }
   if ([400, 413].includes(response.status)) {
     throw new Error(`The request is malformed: ${response.status} ${await response.text()}`);

@@ -3,6 +3,8 @@ package io.verdict.protocol.timing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +32,15 @@ class TimingTest {
                 + replication.getQuorumTimeoutNanos()
                 + decisionNanos)
         .isLessThan(PromiseLimits.ABORT_NANOS);
+  }
+
+  /** The history check takes its limits from here, so it cannot notice that they changed. */
+  @Test
+  void keepsTheDocumentedLimits() {
+    assertThat(Duration.ofNanos(PromiseLimits.COMMIT_NANOS)).hasSeconds(10);
+    assertThat(Duration.ofNanos(PromiseLimits.RESOLVE_NANOS)).hasSeconds(10);
+    assertThat(Duration.ofNanos(PromiseLimits.ABORT_NANOS)).hasSeconds(15);
+    assertThat(Duration.ofNanos(Timing.DEFAULT.getQuorumEvidenceNanos())).hasMillis(2_400);
   }
 
   @ParameterizedTest

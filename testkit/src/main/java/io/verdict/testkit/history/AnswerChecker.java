@@ -117,7 +117,7 @@ final class AnswerChecker {
         answer != null
             && answer.timeNanos() <= deadlineNanos
             && (answer.result() == REFUSED
-                || (answer.result() == UNKNOWN && attempt.begin.api() == Api.COMMIT_RECORDS));
+                || (answer.result() == UNKNOWN && attempt.begin.api().isOneCall()));
     if (!isRefused) {
       findings.addViolation(
           Violation.MISSING_REFUSAL, "Not refused within 1 s", attempt.begin, loss);
@@ -131,7 +131,7 @@ final class AnswerChecker {
     return switch (call) {
       case BEGIN -> result == REFUSED;
       case COMMIT ->
-          api == Api.COMMIT_RECORDS
+          api.isOneCall()
               // It answers for the key, which an attempt's abort says nothing about.
               ? result != ABORTED && result != OPEN && result != ERROR
               : isTransactionOutcome || isKeyAbort || result == UNKNOWN;

@@ -3,7 +3,6 @@ package io.verdict.testkit.history;
 import static io.verdict.testkit.history.CheckoutSummary.NEVER;
 
 import io.verdict.testkit.history.Event.Answer;
-import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Begin;
 import io.verdict.testkit.history.Event.Delivery;
 import io.verdict.testkit.history.Event.Flush;
@@ -114,7 +113,11 @@ final class DeliveryChecker {
       earliestFlushNanos = flush.timeNanos();
     }
     Answer answer = attempt.producerAnswer;
-    if (begin.api() == Api.COMMIT_RECORDS && (answer == null || answer.retried())) {
+    if (begin.api() == Event.Api.HTTP
+        && answer != null
+        && answer.result() == Event.Result.UNKNOWN) {
+      latestFlushNanos = NEVER;
+    } else if (begin.api().isOneCall() && (answer == null || answer.retried())) {
       // A retry takes a new position, at some time before the call returns.
       latestFlushNanos = answer == null ? NEVER : answer.timeNanos();
     }

@@ -154,14 +154,21 @@ public sealed interface Event {
     /** A stock Kafka producer, to which promises 1, 2 and 7 do not apply. */
     KAFKA,
     /** One batch of a Kafka producer without transactions, which needs no controller. */
-    KAFKA_BATCH;
+    KAFKA_BATCH,
+    /** {@code POST /v1/commit}, which a node may still execute after its client has timed out. */
+    HTTP;
+
+    /** Returns whether one call makes all attempts, and answers for the key. */
+    public boolean isOneCall() {
+      return this == COMMIT_RECORDS || this == HTTP;
+    }
 
     public boolean isKafka() {
       return this == KAFKA || this == KAFKA_BATCH;
     }
 
     public boolean isKeyed() {
-      return this == KEYED_TRANSACTION || this == COMMIT_RECORDS;
+      return this == KEYED_TRANSACTION || isOneCall();
     }
   }
 

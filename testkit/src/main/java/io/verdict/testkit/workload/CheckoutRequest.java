@@ -84,7 +84,9 @@ final class CheckoutRequest {
         checkout.intent == Intent.COMMIT
             && settings.flushCount() == 0
             && settings.thinkTime().isZero();
-    return isOneCall ? Api.COMMIT_RECORDS : Api.KEYED_TRANSACTION;
+    Api oneCallApi =
+        context.workload.producers().httpServers().isEmpty() ? Api.COMMIT_RECORDS : Api.HTTP;
+    return isOneCall ? oneCallApi : Api.KEYED_TRANSACTION;
   }
 
   boolean isExpired() {
@@ -100,7 +102,7 @@ final class CheckoutRequest {
     context.recordEvent(
         new Begin(
             beginNanos, checkout.id, attempt, instance.number(), api, recordCount, timeoutMillis));
-    if (api == Api.COMMIT_RECORDS) {
+    if (api.isOneCall()) {
       callCommit(beginNanos, () -> instance.producer().commitRecords(orderId, records));
       return;
     }
@@ -166,7 +168,7 @@ final class CheckoutRequest {
   private void finishAttempt(Reply reply) {
     slot.finishAttempt();
     Handle handle = reply.handle();
-    if (reply.result() == Result.UNKNOWN && api == Api.COMMIT_RECORDS) {
+    if (reply.result() == Result.UNKNOWN && api.isOneCall()) {
       unresolvedKeyHandle = handle == null ? unresolvedKeyHandle : handle;
       retryCheckout();
     } else if (reply.result() != Result.UNKNOWN || handle == null) {
