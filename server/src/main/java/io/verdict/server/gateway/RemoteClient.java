@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's end of the path to one producer, through that producer's gateway. */
 public final class RemoteClient implements Connection {
+  /** Larger responses are dropped while the shared connection is above its watermark. */
+  private static final int MAX_SMALL_RESPONSE_BYTES = 256;
+
   private final Connection gateway;
   private final ClientIdentity identity;
   private final Peer peer;
@@ -73,7 +76,8 @@ public final class RemoteClient implements Connection {
   @Override
   public void send(Message message) {
     byte[] encoded = MessageCodec.INSTANCE.encode(message);
-    if (encoded.length <= Gateway.MAX_NESTED_BYTES && gateway.isWritable()) {
+    if (encoded.length
+        <= (gateway.isWritable() ? Gateway.MAX_NESTED_BYTES : MAX_SMALL_RESPONSE_BYTES)) {
       gateway.send(new ClientResponse(identity.clientId(), encoded));
     }
   }
