@@ -14,8 +14,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class AdmissionController {
   static final int[] NO_DESTINATIONS = {};
 
-  /** A limit aims at this share of the queueing threshold as the mean response time. */
-  private static final double TARGET_FRACTION = 0.7;
+  /** The baseline averages over this many standing-queue periods, so an onset hardly moves it. */
+  private static final int BASELINE_PERIODS = 10;
 
   /** The most by which one response moves a limit. A larger step oscillates. */
   private static final double MAX_LIMIT_STEP = 0.5;
@@ -43,6 +43,14 @@ final class AdmissionController {
   private final Int2ObjectHashMap<Window> windows = new Int2ObjectHashMap<>();
   private final List<Window> limitedBrokerWindows = new ArrayList<>();
   private ClientTiming timing = new ClientTiming(Timing.DEFAULT);
+
+  /** The usual response time. Below a fixed target, a slow network would drive every limit down. */
+  private double baselineNanos;
+
+  private long lastResponseNanos;
+
+  /** Consecutive responses above the target at the lowest limit, which shows a new baseline. */
+  private int irreducibleResponseCount;
 
   static int getShardDestination(int shard) {
     return -1 - shard;
@@ -86,7 +94,8 @@ final class AdmissionController {
    * destinations, so a slow one is attributed to the destination with the highest mean.
    */
   void recordResponse(int[] destinations, long responseNanos, long nowNanos) {
-    long thresholdNanos = timing.getQueueingThresholdNanos();
+    updateBaseline(destinations, responseNanos, nowNanos);
+    double thresholdNanos = baselineNanos + timing.getQueueingThresholdNanos();
     int slowestDestination = 0;
     long highestMeanNanos = 0;
     for (int destination : destinations) {
@@ -113,6 +122,32 @@ final class AdmissionController {
     Window window = getWindow(getShardDestination(shard));
     window.limit = RESTART_LIMIT;
     renewLimit(window, nowNanos);
+  }
+
+  /** Ignores the queue that a limit maintains, or the target would keep rising. */
+  private void updateBaseline(int[] destinations, long responseNanos, long nowNanos) {
+    long periodNanos = timing.getStandingQueueNanos();
+    double elapsedNanos = Math.min(nowNanos - lastResponseNanos, periodNanos);
+    lastResponseNanos = nowNanos;
+    boolean isLimited = false;
+    boolean isAtMinimum = false;
+    for (int destination : destinations) {
+      Window window = getWindow(destination);
+      if (nowNanos < window.limitExpiryNanos) {
+        isLimited = true;
+        isAtMinimum |= window.callCount <= MIN_LIMIT + 1 && window.limit < MIN_LIMIT + 1;
+      }
+    }
+    double sampleNanos = (double) Math.min(responseNanos, timing.getMaxUnqueuedCommitNanos());
+    if (!isLimited) {
+      baselineNanos +=
+          (sampleNanos - baselineNanos) * elapsedNanos / (BASELINE_PERIODS * periodNanos);
+    }
+    if (responseNanos <= getTargetNanos()) {
+      irreducibleResponseCount = 0;
+    } else if (isAtMinimum && ++irreducibleResponseCount >= MIN_SLOW_RESPONSE_COUNT) {
+      baselineNanos = Math.max(baselineNanos, sampleNanos);
+    }
   }
 
   private Window getWindow(int destination) {
@@ -157,6 +192,6 @@ final class AdmissionController {
   }
 
   private double getTargetNanos() {
-    return TARGET_FRACTION * timing.getQueueingThresholdNanos();
+    return baselineNanos + timing.getTargetQueueingNanos();
   }
 }

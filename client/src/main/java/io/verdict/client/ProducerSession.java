@@ -17,14 +17,14 @@ import java.util.stream.IntStream;
 final class ProducerSession implements GatewayClient.Listener {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** How long a close waits for the shards to record aborts, which only releases readers sooner. */
-  static final long ABORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private static final long NEVER = Long.MAX_VALUE;
 
   final TransactionRegistry registry;
   final TransactionDriver driver;
   final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  /** The application's thread reads it in a close. */
+  volatile long abortTimeoutNanos;
 
   private final EventLoop loop;
   private final GatewayClient cluster;
@@ -98,6 +98,7 @@ final class ProducerSession implements GatewayClient.Listener {
   @Override
   public void onMetadataChange(int[] changedGroupIds) {
     registry.setTiming(cluster.getTiming());
+    abortTimeoutNanos = cluster.getTiming().getAbortTimeoutNanos();
     driver.applyMetadataChange(changedGroupIds);
     reportQuorums();
   }
@@ -189,7 +190,7 @@ final class ProducerSession implements GatewayClient.Listener {
       driver.advanceTime(nowNanos);
     }
     if (!registry.hasCalls()) {
-      abortsDeadlineNanos = Math.min(abortsDeadlineNanos, nowNanos + ABORT_TIMEOUT_NANOS);
+      abortsDeadlineNanos = Math.min(abortsDeadlineNanos, nowNanos + abortTimeoutNanos);
       if (!registry.hasTransactions() || nowNanos >= abortsDeadlineNanos) {
         stopSession();
       }

@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * application's callbacks run inside these methods, but reach the driver only through new tasks.
  */
 final class TransactionDriver implements WriteSender.Listener, OffsetSender.Listener {
-  /** How long a flush waits for the metadata of a topic that may have just been created. */
-  private static final long METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_REMEMBERED_MISSING_PARTITIONS = 1_000;
 
@@ -281,7 +278,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   }
 
   private boolean shouldAwaitMetadata(Flush flush, String missing, long nowNanos) {
-    if (nowNanos - flush.startNanos() < METADATA_TIMEOUT_NANOS) {
+    if (nowNanos - flush.startNanos() < view.getTiming().getMetadataTimeoutNanos()) {
       return waitingFlushes.size() == 1 || !missingPartitions.contains(missing);
     }
     if (missingPartitions.size() == MAX_REMEMBERED_MISSING_PARTITIONS) {

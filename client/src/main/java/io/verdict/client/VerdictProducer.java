@@ -369,7 +369,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
       return;
     }
     try {
-      runtime.awaitResult(stopped, timeoutNanos + ProducerSession.ABORT_TIMEOUT_NANOS);
+      runtime.awaitResult(stopped, timeoutNanos + session.abortTimeoutNanos);
     } catch (RuntimeException interruptedOrBlocked) {
       // The loop finishes the close when it runs; callers must not wait for that.
       registry.closeCalls();

@@ -6,6 +6,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,6 +18,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestionTest extends SimulatedClientFixture {
   private static final int WARM_UP_STEP_COUNT = 3_000;
@@ -71,6 +74,26 @@ class CongestionTest extends SimulatedClientFixture {
     assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT * 93 / 100);
     assertThat(Collections.max(latenciesMillis)).isLessThan(1_000);
     assertThat(refusedPartitions).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFromAnOverloadOnASlowNetwork(boolean isSlowBeforeTheOverload) {
+    Duration delay = Duration.ofMillis(245);
+    if (isSlowBeforeTheOverload) {
+      simulator.getNetwork().setDelay(delay, delay);
+    }
+    runOpenLoop(2);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    runOpenLoop(2);
+
+    simulator.getNetwork().setDelay(delay, delay);
+    cluster.deliverHeldRequests();
+    if (!isSlowBeforeTheOverload) {
+      runOpenLoop(2);
+    }
+
+    assertThat(runOpenLoop(2).size()).isGreaterThan(MEASURED_STEP_COUNT * 99 / 100);
   }
 
   @Test

@@ -50,10 +50,31 @@ public record ClientTiming(Timing base) {
     return base.getDurableResponseNanos() + base.getResponseNanos();
   }
 
-  /** Returns the response time above which a commit, of 4 round trips, has waited in a queue. */
+  /** Returns the longest mean duration of a commit, of 4 round trips, that waits in no queue. */
+  public long getMaxUnqueuedCommitNanos() {
+    return 3 * base.getRoundTripNanos() + base.getResponseNanos();
+  }
+
+  /** Returns the rise of the mean response time that shows a queue. */
   public long getQueueingThresholdNanos() {
-    return Math.max(
-        base.getDurableResponseNanos(), 3 * base.getRoundTripNanos() + base.getResponseNanos());
+    return base.getDurableResponseNanos();
+  }
+
+  /** Returns the queueing delay at which an overloaded destination stays busy through a stall. */
+  public long getTargetQueueingNanos() {
+    return 3 * base.getDurableResponseNanos() / 5;
+  }
+
+  /** Returns how long a flush waits for the metadata of a topic that may have just been created. */
+  public long getMetadataTimeoutNanos() {
+    return 2 * base.getDurableResponseNanos();
+  }
+
+  /**
+   * Returns how long a close waits for aborts to be recorded, which only releases readers sooner.
+   */
+  public long getAbortTimeoutNanos() {
+    return 2 * base.getDurableResponseNanos();
   }
 
   /** Returns how long a queue must last to be an overload. Stalls and failovers end sooner. */

@@ -22,7 +22,9 @@ class ClientTimingTest {
                 PromiseLimits.COMMIT_NANOS / 2))
         .isSorted();
     assertThat(timing.getGatewayMarginNanos()).isGreaterThan(base.getRoundTripNanos());
-    assertThat(timing.getQueueingThresholdNanos()).isGreaterThan(4 * base.getRoundTripNanos());
+    assertThat(timing.getMaxUnqueuedCommitNanos()).isGreaterThan(4 * base.getRoundTripNanos());
+    assertThat(timing.getQueueingThresholdNanos()).isGreaterThan(timing.getTargetQueueingNanos());
+
     assertThat(timing.getStandingQueueNanos()).isGreaterThan(2 * base.getDiskStallNanos());
     // Evidence that is about to be renewed still spans the detection of a failure and two fsyncs.
     assertThat(base.getQuorumEvidenceNanos() - timing.getEvidenceRenewalNanos())
