@@ -135,7 +135,6 @@ final class WriteSender {
   private static boolean isRetriable(ErrorCode error) {
     return (RetryScheduler.isRetriable(error) && error != ErrorCode.DISK_FULL)
         || error == ErrorCode.OUT_OF_ORDER_WRITE
-        || error == ErrorCode.EARLIER_TRANSACTION_OPEN
         || error == ErrorCode.UNKNOWN_TOPIC;
   }
 

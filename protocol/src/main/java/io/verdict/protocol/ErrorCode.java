@@ -34,7 +34,5 @@ public enum ErrorCode {
   /** A restore or a recovery may have lost the outcome. It may have been a commit. */
   OUTCOME_LOST,
   /** The request would overwrite a change that may be later than its {@link RequestOrder}. */
-  CONFLICT,
-  /** The write waits for a deferred transaction of its producer in that partition; resend it. */
-  EARLIER_TRANSACTION_OPEN
+  CONFLICT
 }

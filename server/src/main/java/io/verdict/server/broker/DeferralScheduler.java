@@ -60,7 +60,7 @@ final class DeferralScheduler {
     this.events = context.metrics().deferralEvents();
     this.delayPercent = config.deferralDelayPercent();
     this.maxHeldBytes = config.maxWaitingBytes();
-    this.evidenceReader = new EvidenceReader(context);
+    this.evidenceReader = new EvidenceReader(context, this::getReadIntervalNanos);
   }
 
   TransactionTiming getTiming() {

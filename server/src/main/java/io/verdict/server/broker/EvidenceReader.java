@@ -17,36 +17,46 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
- * Asks all replicas of a shard about the blockers of one event loop, and counts their answers. Each
+ * Asks the replicas of a shard about the blockers of one event loop, and counts their answers. Each
  * read has a higher id than those sent before it.
  */
 final class EvidenceReader {
-  /** All brokers together send each controller's loop at most 20,000 packets per second. */
-  private static final long PACKET_INTERVAL_NANOS = 50_000;
+
+  /** Packets, not bytes, limit a busy broker, so each request also delays its next ones. */
+  private static final long MIN_REQUEST_INTERVAL_NANOS = 500_000;
+
+  /** All brokers together send a controller about 5,000 requests per second at most. */
+  private static final long CONTROLLER_INTERVAL_NANOS = 200_000;
 
   private static final int MAX_TRANSACTIONS_PER_READ = 4_096;
 
   private final LoopContext context;
   private final EventLoop loop;
   private final ClusterView cluster;
+  private final LongSupplier getReadIntervalNanos;
   private final Map<Integer, List<Blocker>> queuedBlockersByShard = new TreeMap<>();
 
   /** By id, oldest first. */
   private final Map<Long, Read> reads = new LinkedHashMap<>();
 
+  private final Map<Integer, Read> lastConclusiveReadByShard = new HashMap<>();
   private long nextReadId;
   private long nextSendNanos;
 
-  private record Read(long sendNanos, List<Blocker> blockers, Map<ReplicaId, Evidence> answers) {}
+  private record Read(
+      int shard, long sendNanos, List<Blocker> blockers, Map<ReplicaId, Evidence> answers) {}
 
-  EvidenceReader(LoopContext context) {
+  EvidenceReader(LoopContext context, LongSupplier getReadIntervalNanos) {
+    this.getReadIntervalNanos = getReadIntervalNanos;
     this.context = context;
     this.loop = context.loop();
     this.cluster = context.cluster();
@@ -76,26 +86,49 @@ final class EvidenceReader {
 
   private void sendReads() {
     long nowNanos = loop.getMonotonicNanos();
-    nextSendNanos =
-        nowNanos
-            + PACKET_INTERVAL_NANOS
-                * cluster.getMetadata().getBrokers().size()
-                * context.loopCount();
+
     long timeoutNanos = new TransactionTiming(cluster.getTiming()).getHoldTimeoutNanos();
     Iterator<Read> oldestReads = reads.values().iterator();
     while (oldestReads.hasNext() && nowNanos - oldestReads.next().sendNanos() > timeoutNanos) {
       oldestReads.remove();
     }
-    queuedBlockersByShard.forEach(
-        (shard, blockers) ->
-            Lists.partition(blockers, MAX_TRANSACTIONS_PER_READ)
-                .forEach(part -> sendRead(shard, part, nowNanos)));
+    long requestCount = 0;
+    for (Map.Entry<Integer, List<Blocker>> queued : queuedBlockersByShard.entrySet()) {
+      List<Integer> nodeIds = selectReplicas(queued.getKey(), nowNanos);
+      requestCount += nodeIds.size();
+      for (List<Blocker> blockers : Lists.partition(queued.getValue(), MAX_TRANSACTIONS_PER_READ)) {
+        sendRead(queued.getKey(), nodeIds, blockers, nowNanos);
+      }
+    }
     queuedBlockersByShard.clear();
+    nextSendNanos = nowNanos + computeIntervalNanos(requestCount);
   }
 
-  private void sendRead(int shard, List<Blocker> blockers, long nowNanos) {
+  /** Reads multiply when a controller is slow, and must not slow it further. */
+  private long computeIntervalNanos(long requestCount) {
+    long sharedIntervalNanos =
+        CONTROLLER_INTERVAL_NANOS
+            * cluster.getMetadata().getBrokers().size()
+            * context.loopCount()
+            / requireNonNull(cluster.getDescription()).controllers().size();
+    return Math.min(
+        requestCount * Math.max(sharedIntervalNanos, MIN_REQUEST_INTERVAL_NANOS),
+        new TransactionTiming(cluster.getTiming()).getEvidenceTimeoutNanos() / 4);
+  }
+
+  /** Returns the majority that has just answered first, or else all controllers. */
+  private List<Integer> selectReplicas(int shard, long nowNanos) {
+    Read last = lastConclusiveReadByShard.get(shard);
+    return last != null && nowNanos - last.sendNanos() < getReadIntervalNanos.getAsLong() * 2
+        ? last.answers().keySet().stream().map(ReplicaId::nodeId).toList()
+        : requireNonNull(cluster.getDescription()).controllers().stream()
+            .map(ClusterDescription.Controller::nodeId)
+            .toList();
+  }
+
+  private void sendRead(int shard, List<Integer> nodeIds, List<Blocker> blockers, long nowNanos) {
     long readId = nextReadId++;
-    reads.put(readId, new Read(nowNanos, blockers, new LinkedHashMap<>()));
+    reads.put(readId, new Read(shard, nowNanos, blockers, new LinkedHashMap<>()));
     List<TransactionId> ids = new ArrayList<>(blockers.size());
     for (Blocker blocker : blockers) {
       blocker.requestedReadId = readId;
@@ -103,10 +136,8 @@ final class EvidenceReader {
       ids.add(blocker.transaction.id);
     }
     ReadEvidence request = new ReadEvidence(shard, readId, ids);
-    for (ClusterDescription.Controller controller :
-        requireNonNull(cluster.getDescription()).controllers()) {
-      Connection connection =
-          cluster.getConnection(controller.nodeId(), GroupIds.getShardGroupId(shard));
+    for (int nodeId : nodeIds) {
+      Connection connection = cluster.getConnection(nodeId, GroupIds.getShardGroupId(shard));
       if (connection != null && connection.isWritable()) {
         connection.send(request);
       }
@@ -131,6 +162,9 @@ final class EvidenceReader {
     boolean isComplete = true;
     for (int index = 0; index < read.blockers().size(); index++) {
       isComplete &= reportFinding(read.blockers().get(index), index, evidence, answers);
+    }
+    if (isComplete && answers.size() > evidence.voters().size() / 2) {
+      lastConclusiveReadByShard.put(read.shard(), read);
     }
     if (isComplete || answers.size() == evidence.voters().size()) {
       reads.remove(evidence.readId());

@@ -1,6 +1,5 @@
 package io.verdict.server.broker;
 
-import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Versions;
@@ -241,10 +240,10 @@ final class PartitionDeferrals {
       suspendProposals(nowNanos);
       deferral.isRevoked = true;
     }
-    HeldRequest laterWrite = deferral.laterWrites.peekFirst();
-    if (laterWrite != null
-        && nowNanos - laterWrite.startNanos() > scheduler.getTiming().getHoldTimeoutNanos()) {
-      expireLaterWrites(deferral);
+    if (!deferral.laterWrites.isEmpty()
+        && nowNanos - deferral.startNanos > scheduler.getTiming().getHoldTimeoutNanos()) {
+      // No failover lasts this long, so the application may be waiting for the later transaction.
+      deferral.isRevoked = true;
     }
     if (deferral.hasTransaction(transaction -> transaction.isCommitKnown)) {
       deferral.phase = Phase.MOVING;
@@ -252,19 +251,6 @@ final class PartitionDeferrals {
         || deferral.hasTransaction(transaction -> transaction.sizeBytes > Deferral.MAX_BYTES)) {
       scheduler.recordEvent(DeferralEvent.REVOKED);
       deferral.phase = Phase.MOVING;
-    }
-  }
-
-  /**
-   * A commit call is bounded, so it may keep waiting. An application that waits for a flush might
-   * never end the deferred transaction, so that one takes offsets again.
-   */
-  private void expireLaterWrites(Deferral deferral) {
-    deferral.isRevoked |=
-        !deferral.laterWrites.stream()
-            .allMatch(request -> requireNonNull(request.write()).carriesCommit());
-    while (!deferral.isRevoked && !deferral.laterWrites.isEmpty()) {
-      completeRequest(deferral.laterWrites.removeFirst(), ErrorCode.EARLIER_TRANSACTION_OPEN);
     }
   }
 

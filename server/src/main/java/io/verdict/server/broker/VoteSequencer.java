@@ -12,12 +12,11 @@ import org.jspecify.annotations.Nullable;
  * partition. If the later one committed first, the earlier one could no longer be deferred. On a
  * busy partition that happens within milliseconds of any failure.
  *
- * <p>This would serialize a producer that writes to the partition often, so it applies only while
- * few of the partition's transactions overlap in this way.
+ * <p>This would serialize a producer that writes to the partition often, so it applies only to the
+ * first few writes after the slow transaction.
  */
 final class VoteSequencer {
-  private static final double MAX_OVERLAP_SHARE = 0.15;
-  private static final double SAMPLE_WEIGHT = 1.0 / 256;
+  private static final int MAX_LATER_WRITES = 3;
   private static final int MAX_SCANNED_TRANSACTIONS = 1_024;
   private static final int MAX_DELAYED_VOTES = 1_024;
 
@@ -28,7 +27,6 @@ final class VoteSequencer {
   private final PartitionDeferrals deferrals;
   private final PartitionState state;
   private final List<DelayedVote> delayedVotes = new ArrayList<>(0);
-  private double overlapShare = MAX_OVERLAP_SHARE;
 
   private record DelayedVote(
       TransactionId id, PartitionTransaction predecessor, long startNanos, Runnable sendVote) {}
@@ -46,20 +44,16 @@ final class VoteSequencer {
    */
   WriteCallback orderVote(WriteRequest request, @Nullable SequenceState previous) {
     WriteCallback callback = request.callback();
-    if (!request.carriesCommit() || !context.deferrals().isEnabled()) {
-      return callback;
-    }
-    boolean mayOverlap =
-        previous != null && previous.lastBaseOffset() >= state.getLastStableOffset();
-    if (!mayOverlap || overlapShare >= MAX_OVERLAP_SHARE) {
-      addSample(mayOverlap);
+    if (!request.carriesCommit()
+        || previous == null
+        || previous.lastBaseOffset() < state.getLastStableOffset()
+        || !context.deferrals().isEnabled()) {
       return callback;
     }
     TransactionId id = request.transactionId();
     return (error, baseOffset) -> {
-      PartitionTransaction predecessor = error == ErrorCode.NONE ? findPredecessor(id) : null;
-      addSample(predecessor != null);
-      if (predecessor == null || !isSuspect(predecessor)) {
+      PartitionTransaction predecessor = error == ErrorCode.NONE ? findPredecessor(request) : null;
+      if (predecessor == null) {
         callback.onComplete(error, baseOffset);
       } else {
         delayVote(
@@ -111,36 +105,36 @@ final class VoteSequencer {
     }
   }
 
-  /** A delayed transaction blocks readers too, so a healthy predecessor delays nothing. */
-  private boolean isSuspect(PartitionTransaction predecessor) {
-    long ageNanos = context.loop().getMonotonicNanos() - predecessor.openNanos;
-    return state.getDeferredTransactionCount() > 0
-        || ageNanos > context.deferrals().getDelayNanos() / 2;
-  }
-
   private boolean isDue(DelayedVote vote, long nowNanos) {
     PartitionTransaction predecessor = vote.predecessor();
     return !predecessor.isOpen()
         || predecessor.isCommitKnown
-        || (nowNanos - vote.startNanos() > TIMEOUT_FACTOR * context.deferrals().getDelayNanos()
-            && !deferrals.isMoving(predecessor));
+        || nowNanos - vote.startNanos()
+            > (deferrals.isMoving(predecessor)
+                ? context.getTiming().getHoldTimeoutNanos()
+                : TIMEOUT_FACTOR * context.deferrals().getDelayNanos());
   }
 
-  private @Nullable PartitionTransaction findPredecessor(TransactionId id) {
+  /** A delayed transaction blocks readers too, so a predecessor of normal age delays nothing. */
+  private @Nullable PartitionTransaction findPredecessor(WriteRequest request) {
+    long maxPlacementNanos =
+        context.loop().getMonotonicNanos() - context.deferrals().getDelayNanos() / 2;
     PartitionTransaction predecessor = null;
+    long endSequence = Long.MAX_VALUE;
     for (PartitionTransaction transaction :
         Iterables.limit(state.getOpenTransactions(), MAX_SCANNED_TRANSACTIONS)) {
-      if (transaction.id.equals(id)) {
-        return predecessor;
+      if (transaction.placementNanos > maxPlacementNanos
+          || transaction.id.equals(request.transactionId())) {
+        return request.sequence() < endSequence ? predecessor : null;
       }
-      if (transaction.id.producerId() == id.producerId()) {
+      if (transaction.id.producerId() == request.getProducerId()) {
         predecessor = transaction;
+        endSequence =
+            Math.min(
+                endSequence,
+                transaction.firstSequence + transaction.getBatchCount() + MAX_LATER_WRITES);
       }
     }
     return null;
-  }
-
-  private void addSample(boolean isOverlap) {
-    overlapShare += SAMPLE_WEIGHT * ((isOverlap ? 1 : 0) - overlapShare);
   }
 }

@@ -56,7 +56,10 @@ final class SimulatedReader {
     return temporaryDeliveries;
   }
 
-  /** Returns whether every partition has a leader, and has been read to its log end offset. */
+  /**
+   * Returns whether every partition has a leader and no undecided transaction, and has been read to
+   * its log end offset.
+   */
   boolean hasReachedEnd() {
     for (PartitionMetadata metadata : cluster.getMetadata().getPartitions()) {
       String topic = requireNonNull(cluster.getMetadata().getTopic(metadata.topicId())).name();
@@ -65,7 +68,9 @@ final class SimulatedReader {
       }
       SimulatedNode leader = cluster.findLeader(metadata.groupId());
       Partition partition = leader == null ? null : leader.findPartition(metadata.groupId());
-      if (partition == null || getCursor(metadata.groupId()).offset < partition.getLogEndOffset()) {
+      if (partition == null
+          || !partition.listOpenTransactions(1).isEmpty()
+          || getCursor(metadata.groupId()).offset < partition.getLogEndOffset()) {
         return false;
       }
     }

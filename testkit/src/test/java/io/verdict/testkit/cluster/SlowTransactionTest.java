@@ -8,6 +8,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
@@ -81,7 +82,7 @@ class SlowTransactionTest {
     passSlowTransaction();
     CompletableFuture<Outcome> later =
         slowProducer.getClient().commitTransactionAsync(sendRecord(slowProducer));
-    scenario.runFor(ofSeconds(4));
+    scenario.runFor(ofMillis(500));
     assertThat(commitRecord(otherProducer)).isEqualTo(4);
     scenario.waitUntil(ofMillis(50), () -> getPartition().getLastStableOffset() == 5);
     assertThat(later).isNotDone();
@@ -98,11 +99,39 @@ class SlowTransactionTest {
     scenario.runFor(ofMillis(5));
     assertThat(commitRecord(otherProducer)).isEqualTo(4);
     scenario.waitUntil(ofMillis(100), () -> getPartition().getLastStableOffset() == 5);
-    scenario.runFor(ofSeconds(2));
+    scenario.runFor(ofMillis(500));
     assertThat(later).isNotDone();
 
     assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(5);
     assertThat(awaitOffset(later)).isEqualTo(6);
+  }
+
+  @Test
+  void race2LaterCommitCompletesWhileTheEarlierTransactionStaysOpen() {
+    passSlowTransaction();
+
+    assertThat(commitRecord(slowProducer)).isEqualTo(5);
+    assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(4);
+  }
+
+  @Test
+  void race2TransactionsThatWaitForEachOtherInTwoPartitionsBothCommit() {
+    passSlowTransaction();
+    VerdictProducer<byte[], byte[]> client = slowProducer.getClient();
+    var auditRecord =
+        new ProducerRecord<byte[], byte[]>("audit", 0, null, Topics.createValue(0, 0, 0));
+    Transaction second = client.beginTransaction();
+    client.sendRecord(second, auditRecord);
+    awaitResult(client.flushTransactionAsync(second));
+    awaitResult(otherProducer.getClient().commitRecordsAsync("passing", List.of(auditRecord)));
+    scenario.runFor(ofMillis(100));
+
+    client.sendRecord(slowTransaction, auditRecord);
+    client.sendRecord(second, new ProducerRecord<>("orders", 0, null, auditRecord.value()));
+    CompletableFuture<Outcome> first = client.commitTransactionAsync(slowTransaction);
+
+    assertThat(commitTransaction(slowProducer, second)).isEqualTo(2);
+    assertThat(awaitOffset(first)).isEqualTo(4);
   }
 
   @Test
