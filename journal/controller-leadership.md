@@ -53,6 +53,18 @@ injection until the successor was elected:
   backlog, and after a restart about 100 classes to load. A successor now has the longest timeout for
   1.5 s, and is not demoted for slowness for 3 s. A second failure within that time costs 800 ms.
 
+## On separate machines
+
+With 5 controllers and 60 brokers at 40,000 checkouts/s, a successor was elected 150 to 180 ms after
+a kill and 260 ms after a pause, yet single checkouts took 1.0 to 1.3 s. A controller with two shards
+had four times its peers' round trip, and was demoted in turn. Three changes followed:
+
+- Brokers and all replicas of a shard connect in advance. In the simulator, with 1 to 10 ms of delay,
+  the longest commit fell by 10 ms on average. The hope is to avoid a lost handshake packet, which costs 1 s.
+- The shards of one controller share its packet rate.
+- Ranks alternate between both sides of the preferred node, so two failures never put three of five
+  shards on one node by choice.
+
 ## Not built
 
 Announcing a leader before its first entry commits, and queueing requests until then, would save about

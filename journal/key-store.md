@@ -42,7 +42,7 @@ passes on a busy machine:
 | Filters | µs |
 |---|---|
 | Partitions of 4 KiB (RocksDB's default) | 19.7 to 20.8 |
-| **Partitions of 64 KiB** | 9.0 to 12.6 |
+| Partitions of 64 KiB | 9.0 to 12.6 |
 | Partitions of 64 KiB, HyperClockCache | 10.4 to 13.0 |
 | One filter per file | 7.6 to 9.4 |
 
@@ -78,6 +78,41 @@ controller whose 1 GB tmpfs had no free byte was restarted with a retention, and
 The creation time is sent as an age. A replicated horizon date was the first plan: it has to be monotonic, so one leader
 whose clock is a year ahead would block every such commit for a year. The reported date is the caller's clock minus the
 stored age. Log time stops while a shard has no leader, so downtime moves that date later, which is the safe direction.
+
+## Filters that do not fit in memory
+
+Permanent keys outgrow any cache, and a new leader's cache is cold. One shard with 80 million keys in
+four tables (100 MB of filters) was offered 8,000 lookups/s of absent keys for 8 s, from a cold start.
+"Disk" drops the files from the page cache every 20 ms. Each cell is one run, and gives the p99 of
+the last 4 s, or the rate if it fell behind. The load average fell from 90 to 45 between the first
+row and the last, which exaggerates the differences in latency.
+
+| Partition | Threads | 50 MiB cache, page cache | 50 MiB cache, disk | CPU with a 400 MiB cache |
+|---|---|---|---|---|
+| 64 KiB | 1 | 7,306/s | 1,347/s | 39 µs |
+| 64 KiB | up to 16 | 506 ms | 392 ms | 44 µs |
+| 16 KiB | 1 | 208 ms | 2,231/s | 42 µs |
+| 16 KiB | up to 16 | 19 ms | 34 ms | 63 µs |
+| 4 KiB | 1 | 6 ms | 4,477/s | 58 µs |
+| **4 KiB** | **up to 16** | 13 ms | 17 ms | 80 µs |
+
+So the partitions are 4 KiB again, and a batch that waits for the disk is read by several threads.
+With warm filters, 4 KiB cost 1 µs more per lookup than 64 KiB at 2 million keys per shard, and 4 µs
+more at 16 million. A billion keys (39 GB per controller) did not fit on the shared disk.
+
+Three controllers on one disk, with 100 million keys, 100 MiB each, the page cache dropped every
+200 ms and a load average near 90, held 40,000 commits/s at a p99 of 316 ms. The two that remained
+after a failure did not (p99 1.5 to 4 s), and the rebuild did not finish within the run's last 2 minutes.
+
+## Rebuild
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Copy sorted records, and write them straight into table files | copy the source's files | files can resume only from the same source, and pin its disk space |
+| Copy 16 ranges of keys in turn, each across all tables | table by table | replicas keep a key in different tables, so a table's cursor means nothing on another source |
+| All replicas retain their logs during a copy | only the source | the next source's snapshot must not be later than the start of the copy |
+
+A failed source costs a sixteenth of the copy at most. A restart of the rebuilding node still starts it again.
 
 ## A measurement that was wrong
 
