@@ -24,7 +24,6 @@
     <module>server</module>
     <module>testkit</module>
     <module>cli</module>
-    <module>examples/checkout</module>
     <module>independent-check</module>
   </modules>
 
@@ -33,6 +32,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <internal.module>true</internal.module>
     <kafka.version>4.4.0</kafka.version>
+    <micrometer.version>1.15.12</micrometer.version>
     <!-- The last version that runs on JDK 17. -->
     <formatter.version>1.28.0</formatter.version>
     <rocksdb.classifier>linux64</rocksdb.classifier>
@@ -274,6 +274,20 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- What applications depend on. With -Dquick, add -Plibraries to build it. -->
+      <id>libraries</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <modules>
+        <module>libraries/client</module>
+        <module>libraries/spring-boot</module>
+        <module>examples/checkout</module>
+      </modules>
+    </profile>
     <profile>
       <!-- Sources and Javadoc of the modules that applications depend on. -->
       <id>published</id>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-client-core</artifactId>
+      <artifactId>verdict-client</artifactId>
       <version>0.2.0</version>
     </dependency>
     <dependency>
@@ -40,6 +40,12 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <!-- Within this build, Maven still lists what verdict-client has shaded. -->
+              <excludeGroupIds>io.netty,org.agrona</excludeGroupIds>
+              <excludeArtifactIds>verdict-client-core,verdict-protocol</excludeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <stripVersion>true</stripVersion>
+              <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
         </executions>

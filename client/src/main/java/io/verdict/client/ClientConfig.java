@@ -83,15 +83,20 @@ final class ClientConfig {
   ClientConfig(Map<?, ?> source) {
     for (Map.Entry<?, ?> entry : source.entrySet()) {
       String name = String.valueOf(entry.getKey()).strip().toLowerCase(Locale.ROOT);
+      boolean isForSerializer = SerializerProperties.isSerializerProperty(name);
       if (!DEFINITION.names().contains(name)
           && !Credentials.isSecurityProperty(name)
-          && !name.matches("((key|value)\\.)?serializer\\..+")) {
+          && !isForSerializer) {
         throw new IllegalArgumentException(
-            "Unknown client property '%s'; the accepted properties are %s, security.protocol, ssl.*, sasl.mechanism and sasl.jaas.config"
+            "Unknown client property '%s'; the accepted properties are %s, security.protocol, ssl.*, sasl.mechanism and sasl.jaas.config. Prefix a serializer's property with 'serializer.'"
                 .formatted(entry.getKey(), new TreeSet<>(DEFINITION.names())));
       }
       if (entry.getValue() != null && properties.put(name, entry.getValue()) != null) {
         throw new IllegalArgumentException("Client property '" + name + "' is set twice");
+      }
+      if (isForSerializer && entry.getValue() != null) {
+        // A serializer's names may be case-sensitive.
+        properties.put(String.valueOf(entry.getKey()).strip(), entry.getValue());
       }
     }
     try {
@@ -150,10 +155,12 @@ final class ClientConfig {
     }
     try {
       Serializer<T> serializer = (Serializer<T>) Utils.newInstance(type);
-      serializer.configure(properties, isKey);
+      serializer.configure(SerializerProperties.selectProperties(properties, isKey), isKey);
       return serializer;
     } catch (KafkaException exception) {
-      throw new IllegalArgumentException("Cannot create " + name + "=" + type.getName(), exception);
+      throw new IllegalArgumentException(
+          "Cannot create %s=%s: %s".formatted(name, type.getName(), exception.getMessage()),
+          exception);
     }
   }
 

@@ -19,6 +19,7 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Versions;
@@ -132,6 +133,11 @@ final class GatewayClient implements GatewayPool.Owner {
   /** Returns the address and cause of the latest connection failure, for error messages. */
   @Nullable String getLastConnectionError() {
     return pool.getLastError();
+  }
+
+  /** Returns the latest node that ran an earlier release than this client needs. */
+  @Nullable Address getOutdatedNodeAddress() {
+    return pool.getOutdatedNodeAddress();
   }
 
   boolean canSend() {

@@ -68,6 +68,7 @@ final class GatewayPool {
   private @Nullable Link active;
   private @Nullable Link standby;
   private @Nullable String lastError;
+  private @Nullable Address outdatedNodeAddress;
 
   /** The attempts since the pool last needed no connection. */
   private int attemptCount;
@@ -90,6 +91,10 @@ final class GatewayPool {
   /** Returns the address and cause of the latest connection failure. */
   @Nullable String getLastError() {
     return lastError;
+  }
+
+  @Nullable Address getOutdatedNodeAddress() {
+    return outdatedNodeAddress;
   }
 
   /**
@@ -280,6 +285,7 @@ final class GatewayPool {
       if (identity == null || !isInCluster(identity.clusterId())) {
         failLink("another cluster answered: " + identity);
       } else if (!opened.supportsVersion(Versions.V2)) {
+        outdatedNodeAddress = address;
         failLink("the node runs an earlier release; upgrade all nodes before the producers");
       } else {
         nodeId = identity.nodeId();

@@ -3,6 +3,7 @@ package io.verdict.client;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -95,11 +96,15 @@ final class ProducerOpener implements GatewayClient.Listener {
               ErrorCode.DISK_FULL, "No majority of the controllers had free disk space" + suffix));
       return;
     }
-    if (cluster.getMetadata().getVersion() > 0 && !cluster.isClusterUpgraded()) {
+    Address outdatedAddress = cluster.getOutdatedNodeAddress();
+    if (!cluster.isClusterUpgraded()
+        && (outdatedAddress != null || cluster.getMetadata().getVersion() > 0)) {
       opened.completeExceptionally(
           new VerdictException(
               ErrorCode.TIMED_OUT,
-              "Upgrade all nodes before the producers: the cluster did not reach version 2"
+              "This client is newer than "
+                  + (outdatedAddress == null ? "the cluster" : "the node at " + outdatedAddress)
+                  + ". Upgrade all nodes before the producers: the cluster did not reach version 2"
                   + suffix));
       return;
     }

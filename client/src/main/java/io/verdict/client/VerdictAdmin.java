@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * action must not block.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Ignored futures only release resources.
-public final class VerdictAdmin implements AutoCloseable {
+public final class VerdictAdmin implements OutcomeResolver {
   private static final int MAX_PENDING_CALLS = 200_000;
 
   private final ClientRuntime runtime;
@@ -81,11 +81,13 @@ public final class VerdictAdmin implements AutoCloseable {
    *     resolve window and the key is not found, and with {@code OUTCOME_LOST} if a restore or a
    *     recovery may have lost the outcome. Either may hide a commit
    */
+  @Override
   public FinalOutcome resolveOutcome(Handle handle) {
     return awaitCall(() -> resolveOutcomeAsync(handle));
   }
 
   /** The asynchronous form of {@link #resolveOutcome}. */
+  @Override
   public CompletableFuture<FinalOutcome> resolveOutcomeAsync(Handle handle) {
     return startCall((calls, call) -> calls.resolveOutcome(call, handle));
   }

@@ -17,4 +17,12 @@ public class VerdictException extends RuntimeException {
   public ErrorCode getErrorCode() {
     return errorCode;
   }
+
+  /** Returns whether the cluster was unavailable, so that the same call may succeed later. */
+  public boolean isRetriable() {
+    return switch (errorCode) {
+      case TIMED_OUT, NO_QUORUM, NOT_LEADER, OVERLOADED, DISK_FULL -> true;
+      default -> false;
+    };
+  }
 }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param <V> the type of record values
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Ignored futures only release resources.
-public final class VerdictProducer<K, V> implements AutoCloseable {
+public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   /** A transaction that has buffered this much writes it without waiting for a flush. */
   private static final int AUTOMATIC_FLUSH_BYTES = 1 << 20;
 
@@ -146,6 +146,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    *     if {@code records} is empty. To commit a key without records, commit an empty {@link
    *     #beginTransaction(String)}
    */
+  @Override
   public Outcome commitRecords(String idempotencyKey, List<ProducerRecord<K, V>> records) {
     return commitRecords(idempotencyKey, null, records);
   }
@@ -156,6 +157,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    *
    * @param keyCreationTime a time before the key's first commit call, or null if none is known
    */
+  @Override
   public Outcome commitRecords(
       String idempotencyKey,
       @Nullable Instant keyCreationTime,
@@ -168,12 +170,14 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   }
 
   /** The asynchronous form of {@link #commitRecords}. A refusal is an already completed future. */
+  @Override
   public CompletableFuture<Outcome> commitRecordsAsync(
       String idempotencyKey, List<ProducerRecord<K, V>> records) {
     return commitRecordsAsync(idempotencyKey, null, records);
   }
 
   /** The asynchronous form of {@link #commitRecords(String, Instant, List)}. */
+  @Override
   public CompletableFuture<Outcome> commitRecordsAsync(
       String idempotencyKey,
       @Nullable Instant keyCreationTime,
@@ -192,6 +196,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * @throws RefusedException at once, if there is no quorum or no free in-flight slot, or if the
    *     producer is fenced or closed
    */
+  @Override
   public Transaction beginTransaction() {
     return registry.beginTransaction(null, loop.getMonotonicNanos() + transactionTimeoutNanos);
   }
@@ -203,6 +208,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    *
    * @throws RefusedException as {@link #beginTransaction()} does
    */
+  @Override
   public Transaction beginTransaction(String idempotencyKey) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
     return registry.beginTransaction(
@@ -213,6 +219,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * As {@link #beginTransaction(String)}, with the check of {@link #commitRecords(String, Instant,
    * List)}.
    */
+  @Override
   public Transaction beginTransaction(String idempotencyKey, Instant keyCreationTime) {
     Transaction transaction = beginTransaction(idempotencyKey);
     transaction.keyCreationTime = keyCreationTime;
@@ -230,6 +237,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * @throws IllegalArgumentException if the record exceeds 1 MiB
    * @throws IllegalStateException after a commit call for {@code transaction}
    */
+  @Override
   public void sendRecord(Transaction transaction, ProducerRecord<K, V> record) {
     checkOwner(transaction);
     checkNotCommitting(transaction);
@@ -267,6 +275,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * @throws IllegalArgumentException if a group's offsets, with their metadata, exceed 4 MiB
    * @throws IllegalStateException after a commit call for {@code transaction}
    */
+  @Override
   public void sendOffsetsToTransaction(
       Transaction transaction,
       Map<TopicPartition, OffsetAndMetadata> offsets,
@@ -296,12 +305,14 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * @throws TransactionAbortedException if the transaction is aborted
    * @throws IllegalStateException after a commit call for {@code transaction}
    */
+  @Override
   public void flushTransaction(Transaction transaction) {
     runtime.checkMayBlock();
     runtime.awaitResult(flushTransactionAsync(transaction), transactionTimeoutNanos);
   }
 
   /** The asynchronous form of {@link #flushTransaction}. */
+  @Override
   public CompletableFuture<Void> flushTransactionAsync(Transaction transaction) {
     checkOwner(transaction);
     synchronized (transaction.lock) {
@@ -319,11 +330,13 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * Writes the remaining records and commits. After {@link Unknown}, do not repeat the work until
    * the handle is resolved as aborted. A repeated call returns the first call's outcome.
    */
+  @Override
   public Outcome commitTransaction(Transaction transaction) {
     return awaitOutcome(startCommit(transaction));
   }
 
   /** The asynchronous form of {@link #commitTransaction}. */
+  @Override
   public CompletableFuture<Outcome> commitTransactionAsync(Transaction transaction) {
     return startCommit(transaction).future.copy();
   }
@@ -332,6 +345,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
    * Aborts the transaction and returns {@link Aborted} at once. If a concurrent commit call has
    * already sent its request, it is too late, and this returns that call's outcome.
    */
+  @Override
   public Outcome abortTransaction(Transaction transaction) {
     checkOwner(transaction);
     abortLocally(
@@ -361,6 +375,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   }
 
   /** As {@link #close()}, but commit calls end after {@code timeout} with what is known then. */
+  @Override
   public void close(Duration timeout) {
     long timeoutNanos =
         Math.max(0, Math.min(TimeUnit.NANOSECONDS.convert(timeout), commitTimeoutNanos));
@@ -407,7 +422,7 @@ public final class VerdictProducer<K, V> implements AutoCloseable {
   }
 
   /** A call without records would use up its key, and the real order would then write nothing. */
-  private static void checkArguments(String key, List<?> records) {
+  static void checkArguments(String key, List<?> records) {
     Limits.checkKey("idempotencyKey", key);
     if (records.isEmpty()) {
       throw new IllegalArgumentException(

@@ -42,6 +42,44 @@ class ClientConfigTest {
         .withMessageContaining("value.serializer");
   }
 
+  @Test
+  void passesSerializersTheirOwnProperties() {
+    ClientConfig config =
+        new ClientConfig(
+            Map.of(
+                "bootstrap.servers", "first:1",
+                "key.serializer", PropertySerializer.class,
+                "value.serializer", PropertySerializer.class,
+                "schema.registry.url", "mock://orders",
+                "serializer.dateFormat", "shared",
+                "value.serializer.dateFormat", "own"));
+
+    assertThat(config.<String>createSerializer(true).serialize("orders", "schema.registry.url"))
+        .asString()
+        .isEqualTo("mock://orders");
+    assertThat(config.<String>createSerializer(true).serialize("orders", "dateFormat"))
+        .asString()
+        .isEqualTo("shared");
+    assertThat(config.<String>createSerializer(false).serialize("orders", "dateFormat"))
+        .asString()
+        .isEqualTo("own");
+  }
+
+  /** Serializes a property's name as its value. */
+  public static final class PropertySerializer extends StringSerializer {
+    private Map<String, ?> properties;
+
+    @Override
+    public void configure(Map<String, ?> properties, boolean isKey) {
+      this.properties = properties;
+    }
+
+    @Override
+    public byte[] serialize(String topic, String name) {
+      return super.serialize(topic, (String) properties.get(name));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "linger.ms, 5, the accepted properties are [acks",

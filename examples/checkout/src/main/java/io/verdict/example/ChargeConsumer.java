@@ -1,135 +1,83 @@
 package io.verdict.example;
 
-import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
-import io.verdict.client.RefusedException;
-import io.verdict.client.Transaction;
-import io.verdict.client.Unknown;
-import io.verdict.client.VerdictAdmin;
+import io.verdict.client.OutcomeProducer;
 import io.verdict.client.VerdictProducer;
-import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.client.consumer.AtMostOnceConsumer;
+import io.verdict.client.consumer.ReconciliationCause;
+import io.verdict.client.consumer.RecordHandler;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Charges each order at most once. It commits a key for the order before the charge, so a
- * redelivered order finds the key taken and goes to reconciliation. Any failure ends the process;
- * its successor continues from the committed offsets.
+ * Charges each order at most once, and lists the orders whose charge is in doubt. Any failure ends
+ * the process; its successor continues from the committed offsets.
  */
-public final class ChargeConsumer {
+public record ChargeConsumer(OutcomeProducer<String, String> producer, int paymentPort)
+    implements RecordHandler<String, String> {
   private static final int THREAD_COUNT = 100;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-
-  private final VerdictProducer<String, String> producer;
-  private final VerdictAdmin admin;
-  private final int paymentPort;
-
-  private ChargeConsumer(String bootstrapServers, int paymentPort) {
-    Map<String, String> properties = Map.of("bootstrap.servers", bootstrapServers);
-    producer = VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
-    admin = VerdictAdmin.open(properties);
-    this.paymentPort = paymentPort;
-  }
 
   /** Arguments: bootstrap servers, the payment service's port, a name for this instance. */
-  public static void main(String[] arguments) throws InterruptedException, ExecutionException {
-    ChargeConsumer charger = new ChargeConsumer(arguments[0], Integer.parseInt(arguments[1]));
+  public static void main(String[] arguments) {
     Map<String, Object> properties =
-        Map.of(
-            "bootstrap.servers",
-            arguments[0],
-            "group.id",
-            "charges",
-            "group.instance.id",
-            arguments[2],
-            "auto.offset.reset",
-            "earliest",
-            "enable.auto.commit",
-            false,
-            "max.poll.records",
-            THREAD_COUNT);
+        Map.ofEntries(
+            Map.entry("bootstrap.servers", arguments[0]),
+            Map.entry("group.id", "charges"),
+            Map.entry("group.instance.id", arguments[2]),
+            Map.entry("key.deserializer", StringDeserializer.class),
+            Map.entry("value.deserializer", StringDeserializer.class),
+            Map.entry("max.poll.records", THREAD_COUNT));
     ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
-      consumer.subscribe(List.of("orders"));
+    try (VerdictProducer<String, String> producer =
+            VerdictProducer.open(
+                Map.of("bootstrap.servers", arguments[0]),
+                new StringSerializer(),
+                new StringSerializer());
+        AtMostOnceConsumer<String, String> consumer =
+            AtMostOnceConsumer.open(
+                properties,
+                List.of("orders"),
+                new ChargeConsumer(producer, Integer.parseInt(arguments[1])),
+                threads)) {
       while (true) {
-        List<Future<?>> tasks = new ArrayList<>();
-        for (ConsumerRecord<String, String> order : consumer.poll(Duration.ofSeconds(1))) {
-          tasks.add(threads.submit(() -> charger.processOrder(order.key())));
-        }
-        for (Future<?> task : tasks) {
-          task.get();
-        }
-        consumer.commitSync();
+        consumer.processRecords(Duration.ofSeconds(1));
       }
     } finally {
       threads.shutdown();
     }
   }
 
-  private void processOrder(String orderId) {
-    if (!claimCharge(orderId)) {
-      requestReconciliation(orderId, "redelivered");
-      return;
-    }
-    try {
-      int status = Http.postOrder(paymentPort, orderId);
-      if (status != Http.OK) {
-        requestReconciliation(orderId, "payment status " + status);
-      }
-    } catch (IOException failure) {
-      requestReconciliation(orderId, "payment call failed: " + failure);
+  @Override
+  public String getIdempotencyKey(ConsumerRecord<String, String> order) {
+    return "charge:" + order.key();
+  }
+
+  @Override
+  public void processRecord(ConsumerRecord<String, String> order) throws IOException {
+    int status = Http.postOrder(paymentPort, order.key());
+    if (status != Http.OK) {
+      throw new IOException("The payment service answered with status " + status);
     }
   }
 
-  /**
-   * Returns whether this call committed the order's charge key. It resolves each attempt before it
-   * makes the next, so a duplicate key always belongs to another delivery of the order.
-   */
-  private boolean claimCharge(String orderId) {
-    while (true) {
-      try {
-        Transaction transaction = producer.beginTransaction("charge:" + orderId);
-        producer.sendRecord(transaction, new ProducerRecord<>("audit", orderId, "charging"));
-        Outcome outcome = producer.commitTransaction(transaction);
-        if (outcome instanceof Unknown) {
-          outcome = admin.resolveOutcome(transaction.getHandle());
-        }
-        if (outcome instanceof Committed) {
-          return true;
-        }
-        AbortReason reason = ((Aborted) outcome).reason();
-        if (reason == AbortReason.DUPLICATE_KEY || reason == AbortReason.KEY_CLOSED) {
-          return false;
-        }
-      } catch (RefusedException refusal) {
-        if (!refusal.isRetriable()) {
-          throw refusal;
-        }
-      }
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
-    }
-  }
-
-  private void requestReconciliation(String orderId, String reason) {
-    List<ProducerRecord<String, String>> records =
-        List.of(new ProducerRecord<>("reconciliation", orderId, reason));
-    while (producer.commitRecords("reconcile:" + orderId, records) instanceof Unknown) {
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+  @Override
+  public void reconcileRecord(ConsumerRecord<String, String> order, ReconciliationCause cause)
+      throws IOException {
+    Outcome outcome =
+        producer.commitRecords(
+            "reconcile:" + order.key(),
+            List.of(new ProducerRecord<>("reconciliation", order.key(), cause.reason().name())));
+    if (!(outcome instanceof Committed)) {
+      throw new IOException("Order " + order.key() + " may not be listed yet: " + outcome);
     }
   }
 }

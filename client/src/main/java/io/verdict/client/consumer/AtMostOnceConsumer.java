@@ -1,0 +1,232 @@
+package io.verdict.client.consumer;
+
+import io.verdict.client.OutcomeProducer;
+import io.verdict.client.OutcomeResolver;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictProducer;
+import io.verdict.client.kafka.KafkaProperties;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Consumes records whose side effect must not be repeated. Before it processes a record, it claims
+ * the record's idempotency key by committing it. Whatever fails, rebalances or is replayed:
+ *
+ * <ul>
+ *   <li>{@link RecordHandler#processRecord} is called at most once per key;
+ *   <li>the group's offset passes a record only after {@code processRecord} or {@link
+ *       RecordHandler#reconcileRecord} has returned for it.
+ * </ul>
+ *
+ * <p>Like a {@link KafkaConsumer}, it is not thread-safe.
+ */
+public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
+  private static final Duration RETRY_BACKOFF = Duration.ofMillis(10);
+
+  private final Consumer<K, V> consumer;
+  private final Consumer<?, ?> rangeStore;
+  private final OutcomeProducer<?, ?> producer;
+  private final OutcomeResolver resolver;
+  private final RecordHandler<K, V> handler;
+  private final Executor executor;
+  private final CompletedRanges completedRanges;
+
+  /** The poll whose offsets are not committed yet. It is finished before the next one. */
+  private ConsumerRecords<K, V> records = ConsumerRecords.empty();
+
+  private List<Delivery<K, V>> deliveries = List.of();
+
+  AtMostOnceConsumer(
+      Consumer<K, V> consumer,
+      Consumer<?, ?> rangeStore,
+      OutcomeProducer<?, ?> producer,
+      OutcomeResolver resolver,
+      Collection<String> topics,
+      RecordHandler<K, V> handler,
+      Executor executor) {
+    this.consumer = consumer;
+    this.rangeStore = rangeStore;
+    this.producer = producer;
+    this.resolver = resolver;
+    this.handler = handler;
+    this.executor = executor;
+    completedRanges = new CompletedRanges(consumer, rangeStore);
+    consumer.subscribe(topics, completedRanges);
+  }
+
+  /**
+   * Connects to the cluster and subscribes to {@code topics}.
+   *
+   * @param properties those of a {@link KafkaConsumer}, with a {@code group.id} and both
+   *     deserializers
+   * @param executor runs the handler's calls, which are submitted in offset order. With {@code
+   *     Runnable::run} they run one at a time on the polling thread
+   * @throws ConfigException without a {@code group.id}, or for a property that could skip records
+   */
+  public static <K, V> AtMostOnceConsumer<K, V> open(
+      Map<?, ?> properties,
+      Collection<String> topics,
+      RecordHandler<K, V> handler,
+      Executor executor) {
+    KafkaProperties source = new KafkaProperties(properties);
+    Map<String, Object> consumerProperties = source.toMap();
+    Object groupId = consumerProperties.get("group.id");
+    if (groupId == null) {
+      throw new ConfigException("group.id is required");
+    }
+    requireValue(consumerProperties, "enable.auto.commit", "false");
+    requireValue(consumerProperties, "auto.offset.reset", "earliest", "none");
+    Map<String, Object> connection = source.getConnectionProperties();
+    Map<String, Object> storeProperties = new HashMap<>(connection);
+    storeProperties.put("group.id", groupId.toString().strip() + ".completed");
+    storeProperties.computeIfPresent("client.id", (name, clientId) -> clientId + ".completed");
+
+    List<AutoCloseable> opened = new ArrayList<>();
+    try {
+      return new AtMostOnceConsumer<>(
+          addResource(opened, new KafkaConsumer<K, V>(consumerProperties)),
+          addResource(
+              opened,
+              new KafkaConsumer<>(
+                  storeProperties, new ByteArrayDeserializer(), new ByteArrayDeserializer())),
+          addResource(
+              opened,
+              VerdictProducer.open(
+                  connection, new ByteArraySerializer(), new ByteArraySerializer())),
+          addResource(opened, VerdictAdmin.open(connection)),
+          topics,
+          handler,
+          executor);
+    } catch (RuntimeException failure) {
+      closeResources(opened);
+      throw failure;
+    }
+  }
+
+  /**
+   * Polls once, and claims, handles and commits those records. Call it in a loop. While the cluster
+   * is unavailable it returns 0 or throws; after any exception, the next call continues with the
+   * same records.
+   *
+   * @param timeout how long to wait for records
+   * @return the number of records that this call finished
+   * @throws KafkaException if {@link RecordHandler#reconcileRecord} threw, or Kafka's consumer did
+   */
+  public int processRecords(Duration timeout) {
+    if (records.isEmpty()) {
+      records = consumer.poll(timeout);
+      if (records.isEmpty()) {
+        return 0;
+      }
+    }
+    if (deliveries.isEmpty()) {
+      completedRanges.loadRanges(records);
+      List<Delivery<K, V>> created = new ArrayList<>();
+      records.forEach(record -> created.add(new Delivery<>(record, handler)));
+      deliveries = created;
+    }
+    runStep(delivery -> delivery.advanceClaim(producer, resolver));
+    if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
+      sleepBeforeRetry();
+      return 0;
+    }
+    runStep(
+        delivery ->
+            CompletableFuture.runAsync(() -> delivery.callHandler(completedRanges), executor));
+    commitOffsets();
+    int recordCount = deliveries.size();
+    records = ConsumerRecords.empty();
+    deliveries = List.of();
+    return recordCount;
+  }
+
+  /**
+   * Leaves the group. The claimed records of an unfinished poll go to a successor's reconciliation.
+   */
+  @Override
+  public void close() {
+    closeResources(List.of(consumer, rangeStore, producer, resolver));
+  }
+
+  /** Even when it throws, no step is still running, so the next call cannot repeat one. */
+  private void runStep(Function<Delivery<K, V>, CompletableFuture<Void>> startStep) {
+    CompletableFuture<?>[] steps =
+        deliveries.stream()
+            .map(delivery -> CompletableFuture.completedFuture(delivery).thenCompose(startStep))
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.allOf(steps).join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  private void commitOffsets() {
+    Map<TopicPartition, OffsetAndMetadata> endOffsets = new HashMap<>();
+    for (TopicPartition partition : records.partitions()) {
+      List<ConsumerRecord<K, V>> partitionRecords = records.records(partition);
+      ConsumerRecord<K, V> last = partitionRecords.get(partitionRecords.size() - 1);
+      endOffsets.put(partition, new OffsetAndMetadata(last.offset() + 1, last.leaderEpoch(), ""));
+    }
+    completedRanges.storeRanges(endOffsets);
+    try {
+      consumer.commitSync(endOffsets);
+    } catch (CommitFailedException | RebalanceInProgressException rebalance) {
+      // The next owner finds these records in the completed ranges.
+      LoggerFactory.getLogger(AtMostOnceConsumer.class)
+          .debug("A rebalance prevented an offset commit", rebalance);
+    }
+  }
+
+  private static void sleepBeforeRetry() {
+    try {
+      Thread.sleep(RETRY_BACKOFF.toMillis());
+    } catch (InterruptedException interrupt) {
+      throw new InterruptException(interrupt);
+    }
+  }
+
+  /** The first of {@code allowedValues} is the default. */
+  private static void requireValue(
+      Map<String, Object> properties, String name, String... allowedValues) {
+    Object value = properties.computeIfAbsent(name, unused -> allowedValues[0]);
+    if (Arrays.stream(allowedValues).noneMatch(value.toString().strip()::equalsIgnoreCase)) {
+      throw new ConfigException(
+          name, value, "It could skip records; use " + String.join(" or ", allowedValues));
+    }
+  }
+
+  private static <T extends AutoCloseable> T addResource(
+      List<AutoCloseable> resources, T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  private static void closeResources(List<AutoCloseable> resources) {
+    resources.forEach(resource -> Utils.closeQuietly(resource, resource.getClass().getName()));
+  }
+}

@@ -1,0 +1,232 @@
+package io.verdict.client.kafka;
+
+import io.verdict.client.Aborted;
+import io.verdict.client.OutcomeProducer;
+import io.verdict.client.RecordPosition;
+import io.verdict.client.Transaction;
+import io.verdict.client.TransactionAbortedException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes the futures and callbacks of one transaction's records, in send order.
+ *
+ * <p>An offset is final only at the commit, but Kafka's API lets a caller wait for a send before
+ * committing. So a send that is not followed by its commit within {@code linger.ms} is written and
+ * completed without an offset.
+ */
+final class PendingSends {
+  private final OutcomeProducer<byte[], byte[]> producer;
+  private final Transaction transaction;
+  private final ScheduledExecutorService scheduler;
+  private final long lingerMillis;
+
+  /** Held while callbacks run. It is taken before this object's monitor. */
+  private final Object callbackLock = new Object();
+
+  private final Deque<Send> sends = new ArrayDeque<>();
+  private int recordCount;
+  private boolean isSealed;
+  private @Nullable Future<?> flushTimer;
+  private @Nullable Send lastSend;
+
+  private record Send(
+      int index,
+      ProducerRecord<byte[], byte[]> record,
+      @Nullable Callback callback,
+      CompletableFuture<RecordMetadata> future) {
+    void completeSend(@Nullable RecordPosition position, @Nullable RuntimeException failure) {
+      int partition =
+          position != null
+              ? position.partition()
+              : Objects.requireNonNullElse(record.partition(), RecordMetadata.UNKNOWN_PARTITION);
+      RecordMetadata metadata =
+          new RecordMetadata(
+              new TopicPartition(record.topic(), partition),
+              position != null ? position.offset() : RecordPosition.UNKNOWN_OFFSET,
+              0,
+              record.timestamp(),
+              record.key() == null ? -1 : record.key().length,
+              record.value() == null ? -1 : record.value().length);
+      try {
+        if (callback != null) {
+          callback.onCompletion(metadata, failure);
+        }
+      } catch (RuntimeException | Error thrown) {
+        // Thrown from commitTransaction, it would make a commit look failed.
+        LoggerFactory.getLogger(PendingSends.class)
+            .error("The callback of a record for topic '{}' failed", record.topic(), thrown);
+      }
+      if (failure == null) {
+        future.complete(metadata);
+      } else {
+        future.completeExceptionally(failure);
+      }
+    }
+  }
+
+  PendingSends(
+      OutcomeProducer<byte[], byte[]> producer,
+      Transaction transaction,
+      ScheduledExecutorService scheduler,
+      long lingerMillis) {
+    this.producer = producer;
+    this.transaction = transaction;
+    this.scheduler = scheduler;
+    this.lingerMillis = lingerMillis;
+  }
+
+  /** Returns Kafka's exception for a transaction that certainly did not commit. */
+  static KafkaException createException(Aborted aborted) {
+    String message = "Transaction %s is aborted: %s".formatted(aborted.handle(), aborted.detail());
+    return switch (aborted.reason()) {
+      case FENCED -> new ProducerFencedException(message);
+      case REQUESTED -> new org.apache.kafka.common.errors.TransactionAbortedException(message);
+      default -> new TransactionAbortableException(message);
+    };
+  }
+
+  /** Requires that {@code record} has a timestamp. */
+  Future<RecordMetadata> sendRecord(
+      ProducerRecord<byte[], byte[]> record, @Nullable Callback callback) {
+    try {
+      return bufferRecord(record, callback).future();
+    } catch (IllegalArgumentException oversized) {
+      Send send = new Send(-1, record, callback, new CompletableFuture<>());
+      send.completeSend(null, new RecordTooLargeException(oversized.getMessage(), oversized));
+      return send.future();
+    }
+  }
+
+  /** Returns when every earlier send is complete. */
+  void flushSends() {
+    checkNotInCallback();
+    Send last;
+    synchronized (this) {
+      last = lastSend;
+    }
+    if (last != null) {
+      writeRecords();
+      awaitFailure(last.future());
+    }
+  }
+
+  /**
+   * Refuses further records, and leaves the incomplete sends to the transaction's outcome. Returns
+   * false if that was already done.
+   */
+  synchronized boolean sealSends() {
+    boolean wasSealed = isSealed;
+    isSealed = true;
+    cancelTimer();
+    return !wasSealed;
+  }
+
+  /** Completes all sends; without offsets if {@code positions} is empty. */
+  void completeSends(List<RecordPosition> positions) {
+    completeSends(Integer.MAX_VALUE, positions, null);
+  }
+
+  private void completeSends(
+      int endIndex, List<RecordPosition> positions, @Nullable RuntimeException failure) {
+    synchronized (callbackLock) {
+      for (Send send = pollSend(endIndex); send != null; send = pollSend(endIndex)) {
+        send.completeSend(positions.isEmpty() ? null : positions.get(send.index()), failure);
+      }
+    }
+  }
+
+  void failSends(RuntimeException failure) {
+    completeSends(Integer.MAX_VALUE, List.of(), failure);
+  }
+
+  void checkNotInCallback() {
+    if (Thread.holdsLock(callbackLock)) {
+      throw new IllegalStateException("A send's callback cannot flush or end its transaction");
+    }
+  }
+
+  private synchronized Send bufferRecord(
+      ProducerRecord<byte[], byte[]> record, @Nullable Callback callback) {
+    if (isSealed) {
+      throw new IllegalStateException(
+          "Transaction " + transaction + " already has a commit or abort call");
+    }
+    producer.sendRecord(transaction, record);
+    Send send = new Send(recordCount++, record, callback, new CompletableFuture<>());
+    sends.add(send);
+    lastSend = send;
+    if (flushTimer == null) {
+      flushTimer = scheduler.schedule(this::writeRecords, lingerMillis, TimeUnit.MILLISECONDS);
+    }
+    return send;
+  }
+
+  private void writeRecords() {
+    int endIndex;
+    CompletableFuture<Void> written;
+    synchronized (this) {
+      cancelTimer();
+      if (isSealed || sends.isEmpty()) {
+        return;
+      }
+      endIndex = recordCount;
+      written = producer.flushTransactionAsync(transaction);
+    }
+    Throwable failure = awaitFailure(written);
+    synchronized (this) {
+      if (isSealed) {
+        return;
+      }
+    }
+    if (failure instanceof TransactionAbortedException aborted) {
+      completeSends(endIndex, List.of(), createException(aborted.getOutcome()));
+    } else if (failure == null) {
+      completeSends(endIndex, List.of(), null);
+    } else if (producer.abortTransaction(transaction) instanceof Aborted) {
+      // A send may be reported as failed only if its transaction can no longer commit.
+      completeSends(endIndex, List.of(), new KafkaException(failure));
+    }
+  }
+
+  private synchronized @Nullable Send pollSend(int endIndex) {
+    return sends.isEmpty() || sends.getFirst().index() >= endIndex ? null : sends.removeFirst();
+  }
+
+  private void cancelTimer() {
+    if (flushTimer != null) {
+      flushTimer.cancel(false);
+      flushTimer = null;
+    }
+  }
+
+  /** Waits for {@code future}, and returns null if it succeeded. */
+  private static @Nullable Throwable awaitFailure(Future<?> future) {
+    try {
+      future.get();
+      return null;
+    } catch (ExecutionException exception) {
+      return exception.getCause();
+    } catch (InterruptedException exception) {
+      throw new InterruptException(exception);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.verdict.client.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.verdict.client.MockVerdictProducer;
+import io.verdict.client.OutcomeProducer;
+import io.verdict.client.OutcomeResolver;
+import io.verdict.client.Unknown;
+import io.verdict.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@SuppressWarnings("FutureReturnValueIgnored")
+class VerdictKafkaProducerTest {
+  private static final ProducerRecord<String, String> RECORD =
+      new ProducerRecord<>("orders", 3, 17L, "key", "value");
+
+  private final MockVerdictProducer<byte[], byte[]> cluster = new MockVerdictProducer<>();
+  private boolean resolvesWithoutTimeout;
+
+  @Test
+  void runsCallbacksInOrderWithFinalOffsetsBeforeTheCommitReturns() {
+    List<String> results = new ArrayList<>();
+    try (var producer = beginTransaction(60_000)) {
+      producer.send(
+          RECORD,
+          (metadata, failure) -> {
+            throw new IllegalStateException("Injected");
+          });
+      for (int index = 0; index < 2; index++) {
+        producer.send(
+            RECORD,
+            (metadata, failure) ->
+                results.add(
+                    metadata + " " + metadata.timestamp() + " " + metadata.serializedValueSize()));
+      }
+      producer.commitTransaction();
+      assertThat(results).containsExactly("orders-3@1 17 5", "orders-3@2 17 5");
+    }
+  }
+
+  @Test
+  void reportsNoOffsetForASendThatCompletesBeforeTheCommit() throws Exception {
+    try (var producer = beginTransaction(1)) {
+      assertThat(producer.send(RECORD).get().hasOffset()).isFalse();
+    }
+  }
+
+  @Test
+  void resolvesACommitWithoutAResponse() throws Exception {
+    try (var producer = beginTransaction(60_000)) {
+      Future<RecordMetadata> send = producer.send(RECORD);
+      cluster.dropNextCommitResponse();
+      producer.commitTransaction();
+      assertThat(send.get().hasOffset()).isFalse();
+
+      producer.beginTransaction();
+      producer.send(RECORD);
+      cluster.dropNextCommitRequest(Unknown.Reason.TIMED_OUT);
+      assertThatThrownBy(producer::commitTransaction)
+          .isInstanceOf(TransactionAbortableException.class);
+      producer.abortTransaction();
+      producer.beginTransaction();
+    }
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
+  }
+
+  @Test
+  void neverReportsACommitInDoubtAsAborted() {
+    try (var producer = beginTransaction(60_000)) {
+      Future<RecordMetadata> send = producer.send(RECORD);
+      cluster.dropNextCommitResponse();
+      cluster.failNextResolve(ErrorCode.NO_QUORUM);
+      cluster.failNextResolve(ErrorCode.NO_QUORUM);
+
+      CommitInDoubtException inDoubt =
+          catchThrowableOfType(CommitInDoubtException.class, producer::commitTransaction);
+
+      assertThat(inDoubt).isNotInstanceOf(KafkaException.class);
+      assertThat(inDoubt.getHandle()).isEqualTo(producer.getTransactionHandle());
+      assertThatThrownBy(send::get).hasCauseInstanceOf(CommitInDoubtException.class);
+      assertThatThrownBy(producer::abortTransaction).isInstanceOf(CommitInDoubtException.class);
+      assertThatThrownBy(producer::abortTransaction).hasMessageContaining("has committed");
+      assertThatThrownBy(producer::beginTransaction).isInstanceOf(IllegalStateException.class);
+      producer.commitTransaction();
+    }
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
+  }
+
+  @Test
+  void resolvesWithoutTimeoutUntilAnErrorIsPermanent() {
+    resolvesWithoutTimeout = true;
+    try (var producer = beginTransaction(60_000)) {
+      cluster.dropNextCommitResponse();
+      cluster.failNextResolve(ErrorCode.NO_QUORUM);
+      cluster.failNextResolve(ErrorCode.OUTCOME_LOST);
+
+      assertThat(
+              catchThrowableOfType(CommitInDoubtException.class, producer::commitTransaction)
+                  .isClusterUnavailable())
+          .isFalse();
+    }
+  }
+
+  @Test
+  void failsIncompleteSendsAtAnAbortOrClose() {
+    List<Future<RecordMetadata>> sends = new ArrayList<>();
+    try (var producer = beginTransaction(60_000)) {
+      sends.add(producer.send(RECORD));
+      producer.abortTransaction();
+      producer.beginTransaction();
+      sends.add(producer.send(RECORD));
+    }
+    sends.forEach(send -> assertThatThrownBy(send::get).hasCauseInstanceOf(KafkaException.class));
+    assertThat(cluster.getCommittedRecords()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "partitioner.class, com.example.Custom",
+    "partitioner.ignore.keys, true",
+    "interceptor.classes, com.example.Custom",
+    "transactional.id,",
+    "linger.ms, -1",
+    "key.serializer, java.lang.String"
+  })
+  void namesAnUnsupportedProperty(String name, String value) {
+    Map<String, Object> properties = new HashMap<>(Map.of("transactional.id", "checkout"));
+    properties.put(name, value);
+
+    assertThatThrownBy(() -> new VerdictKafkaProducer<>(properties))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(name);
+  }
+
+  private VerdictKafkaProducer<String, String> beginTransaction(int lingerMillis) {
+    NativeClients clients =
+        new NativeClients(Map.of()) {
+          @Override
+          OutcomeProducer<byte[], byte[]> openProducer() {
+            return cluster;
+          }
+
+          @Override
+          OutcomeResolver getResolver() {
+            return cluster;
+          }
+        };
+    var producer =
+        new VerdictKafkaProducer<>(
+            Map.of("transactional.id", "checkout", "linger.ms", lingerMillis, "batch.size", 1),
+            new StringSerializer(),
+            new StringSerializer(),
+            properties -> clients) {
+          @Override
+          protected boolean resolvesWithoutTimeout() {
+            return resolvesWithoutTimeout;
+          }
+        };
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
+  }
+}

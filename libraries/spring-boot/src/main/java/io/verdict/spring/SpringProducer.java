@@ -1,0 +1,50 @@
+package io.verdict.spring;
+
+import io.verdict.client.kafka.CommitInDoubtException;
+import io.verdict.client.kafka.VerdictKafkaProducer;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serializer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps Spring from treating a commit in doubt as a rollback. */
+final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
+  private volatile boolean hasConsumerOffsets;
+
+  SpringProducer(
+      Map<String, Object> properties,
+      @Nullable Serializer<K> keySerializer,
+      @Nullable Serializer<V> valueSerializer) {
+    super(properties, keySerializer, valueSerializer);
+  }
+
+  @Override
+  public void beginTransaction() {
+    super.beginTransaction();
+    hasConsumerOffsets = false;
+  }
+
+  @Override
+  public void sendOffsetsToTransaction(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata groupMetadata) {
+    super.sendOffsetsToTransaction(offsets, groupMetadata);
+    hasConsumerOffsets = true;
+  }
+
+  @Override
+  public void commitTransaction() {
+    try {
+      super.commitTransaction();
+    } catch (CommitInDoubtException inDoubt) {
+      throw new TransactionInDoubtException(inDoubt);
+    }
+  }
+
+  /** After any exception, a listener container seeks back and processes its input again. */
+  @Override
+  protected boolean resolvesWithoutTimeout() {
+    return hasConsumerOffsets;
+  }
+}
