@@ -46,6 +46,10 @@ In the simulator, which has no CPU cost, the longest commit over five seeds was:
 | Power loss of one broker per cell, the metadata leader and a second controller | 209–572 |
 | The same with a 20 ms round trip on every link | 419–844 |
 
+With the storm's delays and fsync stalls, six simulated kills were followed by appointments after 90 to
+195 ms and six pauses after 285 to 370 ms. The takeover then took 115 to 185 ms, except for two of 435
+and 790 ms; it needs an fsync on both remaining disks, twice.
+
 ## What failed
 
 **Twice the median is not slow.** The first rule was "above twice the median broker, plus 25 ms", for at

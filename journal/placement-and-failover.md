@@ -38,7 +38,8 @@ Balance counts partitions, not bytes or traffic.
 
 ## Failure detection
 
-Brokers send a heartbeat to every controller each 200 ms.
+Brokers send a heartbeat to every controller each 200 ms. A pause is now usually detected earlier, by
+the [replicas' probes](leadership-follows-service.md); the figures here predate them.
 
 | Mechanism | With | Without |
 |---|---|---|
