@@ -1,9 +1,12 @@
 package io.verdict.independent.check;
 
+import io.verdict.independent.history.Event.Answer;
 import io.verdict.independent.history.Event.Delivery;
+import io.verdict.independent.history.Event.EndOffsets;
 import io.verdict.independent.history.Event.Reader;
 import io.verdict.independent.history.Event.ReaderFailure;
 import io.verdict.independent.history.Event.Result;
+import io.verdict.independent.history.Event.State;
 import io.verdict.independent.history.Event.Submission;
 import io.verdict.independent.history.History;
 import io.verdict.independent.history.Interval;
@@ -11,6 +14,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +35,11 @@ final class DeliveryChecks {
             .collect(Collectors.toMap(Submission::submissionId, submission -> submission));
     Map<Long, List<Delivery>> deliveries = new HashMap<>();
     Map<List<Object>, PartitionOrder> orders = new HashMap<>();
+    Map<Long, Long> commitTimesMicros = findCommitTimes(history);
+    NavigableMap<Long, EndOffsets> queriesByStartMicros = new TreeMap<>();
+    history
+        .streamEvents(EndOffsets.class)
+        .forEach(query -> queriesByStartMicros.put(query.call().startMicros(), query));
     for (Delivery delivery : history.streamEvents(Delivery.class).toList()) {
       report.incrementCount("deliveries, " + delivery.reader());
       Submission submission = submissions.get(delivery.submissionId());
@@ -37,10 +48,17 @@ final class DeliveryChecks {
         continue;
       }
       deliveries.computeIfAbsent(delivery.submissionId(), id -> new ArrayList<>()).add(delivery);
+      long commitMicros = commitTimesMicros.getOrDefault(delivery.submissionId(), Long.MAX_VALUE);
+      Map.Entry<Long, EndOffsets> nextQuery = queriesByStartMicros.higherEntry(commitMicros);
+      if (nextQuery != null) {
+        boolean covered =
+            delivery.offset() < nextQuery.getValue().offsets().get(delivery.partition());
+        report.require(covered, Violation.STALE_END_OFFSET, delivery, commitMicros, nextQuery);
+      }
       orders
           .computeIfAbsent(
               List.of(delivery.reader(), delivery.partition()), unused -> new PartitionOrder())
-          .checkNext(delivery, submission, report);
+          .checkNext(delivery, submission, commitMicros, report);
     }
     submissions.forEach(
         (id, submission) -> {
@@ -49,6 +67,37 @@ final class DeliveryChecks {
           }
         });
     return deliveries;
+  }
+
+  /**
+   * Returns, by submission id, when any client first knew of the commit. That can be long before
+   * the commit call returns, because the call waits for the final offsets.
+   */
+  private static Map<Long, Long> findCommitTimes(History history) {
+    Map<String, Long> answerMicros = new HashMap<>();
+    history
+        .streamEvents(Answer.class)
+        .filter(answer -> answer.state() == State.COMMITTED)
+        .forEach(
+            answer ->
+                answerMicros.merge(
+                    Objects.requireNonNullElse(answer.winner(), answer.subject()),
+                    answer.call().endMicros(),
+                    Math::min));
+    Map<Long, Long> commitMicros = new HashMap<>();
+    for (Submission submission : history.streamEvents(Submission.class).toList()) {
+      commitMicros.put(
+          submission.submissionId(),
+          Math.min(
+              answerMicros.getOrDefault(submission.handle(), Long.MAX_VALUE),
+              submission.result() == Result.COMMITTED
+                  ? submission.endCall().endMicros()
+                  : Long.MAX_VALUE));
+    }
+    history
+        .streamEvents(Delivery.class)
+        .forEach(each -> commitMicros.merge(each.submissionId(), each.timeMicros(), Math::min));
+    return commitMicros;
   }
 
   private static boolean isAsSent(Delivery delivery, Submission submission) {
@@ -64,6 +113,8 @@ final class DeliveryChecks {
     for (int index = 0; index < submission.offsets().size(); index++) {
       if (submission.offsets().get(index) >= 0) {
         offsets.put(index, submission.offsets().get(index));
+      } else {
+        report.incrementCount("positions with an unknown offset");
       }
     }
     for (Reader reader : Reader.values()) {
@@ -93,7 +144,7 @@ final class DeliveryChecks {
     private long latestBeginMicros;
     private @Nullable Delivery previous;
 
-    void checkNext(Delivery delivery, Submission submission, Report report) {
+    void checkNext(Delivery delivery, Submission submission, long commitMicros, Report report) {
       if (previous != null) {
         report.require(
             previous.offset() < delivery.offset(), Violation.DELIVERY_ORDER, previous, delivery);
@@ -101,16 +152,20 @@ final class DeliveryChecks {
       previous = delivery;
 
       latestBeginMicros = Math.max(latestBeginMicros, submission.beginMicros());
-      if (submission.result() == Result.COMMITTED) {
-        boolean ordered = latestBeginMicros <= submission.endCall().endMicros();
-        report.require(ordered, Violation.REAL_TIME_ORDER, delivery, submission);
-      }
+      report.require(
+          latestBeginMicros <= commitMicros, Violation.REAL_TIME_ORDER, delivery, submission);
 
       Interval flush = submission.writes().get(delivery.writeIndex()).flushCall();
       long latestMicros =
           latestFlushMicros.merge(submission.producerId(), flush.startMicros(), Math::max);
       // A retried attempt takes a new position.
       if (submission.attemptCount() <= 1) {
+        if (latestBeginMicros > flush.endMicros()
+            && flush.endMicros() < submission.endCall().startMicros()
+            && submission.ending().isNative()) {
+          report.incrementCount(
+              "flushed records that a later transaction passed, " + delivery.reader());
+        }
         report.require(
             latestMicros <= flush.endMicros(), Violation.FLUSH_ORDER, delivery, submission);
       }

@@ -50,7 +50,7 @@ record OutcomeChecks(Map<String, Answer> finalAnswers, Set<Long> deliveredIds, R
         delivered || submission.result() != Result.COMMITTED,
         Violation.LOST_TRANSACTION,
         submission);
-    if (submission.ending() == Ending.COMMIT_RECORDS || submission.handle() == null) {
+    if (submission.ending().answersForKey() || submission.handle() == null) {
       return;
     }
     Answer answer = finalAnswers.get(submission.handle());
@@ -76,7 +76,7 @@ record OutcomeChecks(Map<String, Answer> finalAnswers, Set<Long> deliveredIds, R
     } else {
       Submission winner = delivered.get(0);
       // An unknown outcome of commitRecords has a key handle, which names no transaction.
-      if (winner.ending() != Ending.COMMIT_RECORDS || winner.result() == Result.COMMITTED) {
+      if (!winner.ending().answersForKey() || winner.result() == Result.COMMITTED) {
         boolean named = winner.handle() != null && winner.handle().equals(answer.winner());
         report.require(named, Violation.WRONG_WINNER, answer, winner);
       }

@@ -2,13 +2,17 @@ package io.verdict.independent.check;
 
 import io.verdict.independent.history.Event.Answer;
 import io.verdict.independent.history.Event.Delivery;
+import io.verdict.independent.history.Event.Ending;
 import io.verdict.independent.history.Event.Query;
 import io.verdict.independent.history.Event.Reader;
 import io.verdict.independent.history.Event.Result;
 import io.verdict.independent.history.Event.State;
 import io.verdict.independent.history.Event.Submission;
+import io.verdict.independent.history.Event.Write;
 import io.verdict.independent.history.History;
 import io.verdict.independent.history.Interval;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -43,11 +47,12 @@ final class TimingChecks {
         checkDelivered(submission, received);
       }
       for (Outage outage : outages) {
-        if (outage.kind() == Outage.Kind.CONTROLLERS) {
+        if (outage.kind() == Outage.Kind.CONTROLLERS && submission.ending() != Ending.KAFKA_SEND) {
           checkWithoutQuorum(submission, outage.interval());
         }
       }
     }
+    checkAvailability();
     List<Outage> controllerOutages =
         outages.stream().filter(outage -> outage.kind() != Outage.Kind.PARTITIONS).toList();
     history
@@ -56,16 +61,50 @@ final class TimingChecks {
         .forEach(answer -> checkQuery(answer, controllerOutages));
   }
 
+  private void checkAvailability() {
+    Map<Integer, Long> firstFailureMicros = new HashMap<>();
+    for (Submission submission :
+        history
+            .streamEvents(Submission.class)
+            .sorted(Comparator.comparingLong(each -> each.endCall().endMicros()))
+            .toList()) {
+      long endMicros = submission.endCall().endMicros();
+      for (Write write : submission.writes()) {
+        if (submission.result() == Result.COMMITTED) {
+          firstFailureMicros.remove(write.partition());
+        } else if (submission.result() == Result.ABORTED || submission.result() == Result.UNKNOWN) {
+          Interval failures =
+              new Interval(
+                  firstFailureMicros.computeIfAbsent(write.partition(), unused -> endMicros),
+                  endMicros);
+          long durationMicros = Outage.getLongestAvailableMicros(failures, outages);
+          report.updateMaximum("partition without a commit", durationMicros);
+          report.require(
+              durationMicros <= ANSWER_LIMIT_MICROS,
+              Violation.UNAVAILABLE_PARTITION,
+              write,
+              failures);
+        }
+      }
+    }
+  }
+
   private void checkEndCall(Submission submission) {
-    long durationMicros = submission.endCall().getDurationMicros();
-    report.updateMaximum("commit call", durationMicros);
     report.require(submission.result() != Result.FAILED, Violation.FAILED_COMMIT_CALL, submission);
-    report.require(durationMicros <= ANSWER_LIMIT_MICROS, Violation.LATE_COMMIT_CALL, submission);
+    if (submission.ending().isNative()) {
+      long durationMicros = submission.endCall().getDurationMicros();
+      report.updateMaximum("commit call", durationMicros);
+      report.require(durationMicros <= ANSWER_LIMIT_MICROS, Violation.LATE_COMMIT_CALL, submission);
+    }
   }
 
   private void checkDelivered(Submission submission, List<Delivery> received) {
     long ageMicros = submission.endCall().startMicros() - submission.beginMicros();
-    report.require(ageMicros <= timeoutMicros, Violation.EXPIRED_COMMIT, submission);
+    // A stock producer's timeout starts only when a broker has its first record.
+    report.require(
+        ageMicros <= timeoutMicros || !submission.ending().isNative(),
+        Violation.EXPIRED_COMMIT,
+        submission);
     // Whatever holds these records back was written before their commit call returned.
     for (Delivery delivery : received) {
       if (delivery.reader() == Reader.LIVE) {
@@ -92,6 +131,9 @@ final class TimingChecks {
         Violation.COMMIT_WITHOUT_QUORUM,
         submission,
         outage);
+    if (!submission.ending().isNative()) {
+      return;
+    }
     boolean refused = submission.attemptCount() == 0;
     long durationMicros = submission.endCall().getDurationMicros();
     if (refused) {

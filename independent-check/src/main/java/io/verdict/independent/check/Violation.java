@@ -18,6 +18,8 @@ enum Violation {
   // 3. Durability
   LOST_TRANSACTION,
   COMMIT_WITHOUT_QUORUM,
+  /** Every commit to a partition failed for 10 s, although its quorums were reachable. */
+  UNAVAILABLE_PARTITION,
 
   // 4. Atomic, ordered reads
   PARTIAL_TRANSACTION,
@@ -31,6 +33,8 @@ enum Violation {
   SEND_ORDER,
   FLUSH_ORDER,
   REAL_TIME_ORDER,
+  /** An end offset omits a record that was known to be committed before the query began. */
+  STALE_END_OFFSET,
   READER_FAILURE,
 
   // 5. Fencing

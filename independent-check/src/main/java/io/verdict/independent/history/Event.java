@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a client observed. All times come from {@link Interval#getNowMicros}. */
@@ -14,12 +15,28 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Submission.class),
   @JsonSubTypes.Type(Event.Answer.class),
   @JsonSubTypes.Type(Event.Delivery.class),
+  @JsonSubTypes.Type(Event.EndOffsets.class),
   @JsonSubTypes.Type(Event.ReaderFailure.class)
 })
 public sealed interface Event {
-  /** The parameters of a recording. It is written last, so a truncated history lacks it. */
+  /**
+   * The parameters of a recording. It is written last, so a truncated history lacks it.
+   *
+   * @param topic the prefix of the topics' names
+   * @param partitionCount the total of all topics. Events name a partition by an index below it
+   */
   record Run(String runId, String topic, int partitionCount, long transactionTimeoutMicros)
       implements Event {
+    public static final int TOPIC_COUNT = 3;
+
+    public TopicPartition getPartition(int index) {
+      return new TopicPartition(topic + "-" + index % TOPIC_COUNT, index / TOPIC_COUNT);
+    }
+
+    public int getPartitionIndex(String topicName, int partition) {
+      return partition * TOPIC_COUNT + Integer.parseInt(topicName.substring(topic.length() + 1));
+    }
+
     @JsonIgnore
     public String getCopyTopic() {
       return topic + "-copy-" + runId;
@@ -89,6 +106,9 @@ public sealed interface Event {
       long timeMicros)
       implements Event {}
 
+  /** The end offsets, by partition index, that a {@code read_uncommitted} consumer was given. */
+  record EndOffsets(Interval call, List<Long> offsets) implements Event {}
+
   /** An exception from a consumer, such as one that reports a truncated log. */
   record ReaderFailure(Reader reader, String exception) implements Event {}
 
@@ -97,7 +117,20 @@ public sealed interface Event {
     COMMIT_RECORDS,
     COMMIT,
     ABORT,
-    ABANDON
+    ABANDON,
+    HTTP_COMMIT,
+    /** A stock producer's commit or abort. It has no handle. */
+    KAFKA_TRANSACTION,
+    /** One record of a stock idempotent producer, which needs no controller. */
+    KAFKA_SEND;
+
+    public boolean isNative() {
+      return this != HTTP_COMMIT && this != KAFKA_TRANSACTION && this != KAFKA_SEND;
+    }
+
+    public boolean answersForKey() {
+      return this == COMMIT_RECORDS || this == HTTP_COMMIT;
+    }
   }
 
   /** What the application got back for a submission. */

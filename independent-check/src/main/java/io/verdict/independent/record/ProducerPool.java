@@ -10,24 +10,28 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** The latest producer instance of each transactional id. Half of the ids are never reopened. */
+/**
+ * The latest producer instance of each transactional id. Half of the ids are never reopened, and
+ * two are opened by every process.
+ */
 final class ProducerPool implements AutoCloseable {
   record Producer(int producerId, int slotIndex, VerdictProducer<String, String> client) {}
 
   private static final int SLOT_COUNT = 16;
+  private static final int SHARED_SLOT_COUNT = 2;
   private static final int ZOMBIE_LIFETIME_SECONDS = 8;
 
   private final String bootstrapServers;
   private final Run run;
   private final HistoryFile history;
   private final AtomicReferenceArray<Producer> slots = new AtomicReferenceArray<>(SLOT_COUNT);
-  private final AtomicInteger nextProducerId = new AtomicInteger();
+  private final IdAllocator ids;
 
-  ProducerPool(String bootstrapServers, Run run, HistoryFile history) {
+  ProducerPool(String bootstrapServers, Run run, HistoryFile history, IdAllocator ids) {
+    this.ids = ids;
     this.bootstrapServers = bootstrapServers;
     this.run = run;
     this.history = history;
@@ -57,7 +61,11 @@ final class ProducerPool implements AutoCloseable {
   }
 
   private Producer openProducer(int slotIndex) {
-    String transactionalId = run.runId() + "-" + slotIndex;
+    String transactionalId =
+        run.runId()
+            + "-"
+            + slotIndex
+            + (slotIndex < SHARED_SLOT_COUNT ? "" : "-" + ids.processIndex);
     Map<String, String> properties =
         Map.of(
             "bootstrap.servers", bootstrapServers,
@@ -66,7 +74,7 @@ final class ProducerPool implements AutoCloseable {
     long startMicros = Interval.getNowMicros();
     VerdictProducer<String, String> client =
         VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
-    int producerId = nextProducerId.getAndIncrement();
+    int producerId = ids.allocateId();
     history.appendEvent(
         new ProducerOpening(producerId, transactionalId, Interval.measureSince(startMicros)));
     return new Producer(producerId, slotIndex, client);

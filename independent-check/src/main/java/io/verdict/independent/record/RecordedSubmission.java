@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -108,17 +107,18 @@ final class RecordedSubmission {
     return Objects.requireNonNull(transaction, "beginTransaction has not succeeded");
   }
 
-  /** Creates 1 to 4 records. One in three goes to partition 0 or 1, so that orders are tested. */
   private List<ProducerRecord<String, String>> createRecords() {
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    List<ProducerRecord<String, String>> records = new ArrayList<>();
-    for (int recordCount = random.nextInt(1, 5); records.size() < recordCount; ) {
-      int partition = random.nextInt(random.nextInt(3) == 0 ? 2 : run.partitionCount());
-      RecordValue value =
-          new RecordValue(run.runId(), submissionId, writes.size() + records.size());
-      records.add(new ProducerRecord<>(run.topic(), partition, null, value.formatValue()));
+    return RecordValue.createRecords(run, submissionId, writes.size());
+  }
+
+  private void checkPartitions(List<RecordPosition> positions) {
+    List<Integer> indexes =
+        positions.stream()
+            .map(position -> run.getPartitionIndex(position.topic(), position.partition()))
+            .toList();
+    if (!indexes.equals(writes.stream().map(Write::partition).toList())) {
+      throw new IllegalStateException("The positions name other partitions: " + positions);
     }
-    return records;
   }
 
   private List<ProducerRecord<String, String>> sendRecords() {
@@ -132,7 +132,9 @@ final class RecordedSubmission {
     long startMicros = Interval.getNowMicros();
     CompletableFuture<T> future = request.get();
     Interval call = Interval.measureSince(startMicros);
-    records.forEach(record -> writes.add(new Write(record.partition(), call)));
+    records.forEach(
+        record ->
+            writes.add(new Write(run.getPartitionIndex(record.topic(), record.partition()), call)));
     return future.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -144,6 +146,9 @@ final class RecordedSubmission {
     Outcome outcome;
     try {
       outcome = releaseRecords(records, request).join();
+      if (outcome instanceof Committed committed && !committed.duplicate()) {
+        checkPartitions(committed.positions());
+      }
     } catch (RuntimeException exception) {
       Interval call = Interval.measureSince(startMicros);
       appendEvent(ending, null, call, Result.FAILED, exception, 1, List.of());

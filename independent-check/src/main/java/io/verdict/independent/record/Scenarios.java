@@ -4,26 +4,30 @@ import io.verdict.client.Outcome;
 import io.verdict.client.Unknown;
 import io.verdict.independent.history.Event.Query;
 import io.verdict.independent.history.Event.Run;
+import io.verdict.independent.history.Interval;
 import io.verdict.independent.record.ProducerPool.Producer;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sequences of calls that applications make, including the ones that race with each other. */
 final class Scenarios {
+  private static final long SHARED_KEY_MICROS = 50_000;
+
   private final Run run;
   private final ProducerPool producers;
   private final AnswerRecorder answers;
   private final Executor executor;
-  private final AtomicLong nextId = new AtomicLong();
+  private final IdAllocator ids;
 
-  Scenarios(Run run, ProducerPool producers, AnswerRecorder answers, Executor executor) {
+  Scenarios(
+      Run run, ProducerPool producers, AnswerRecorder answers, Executor executor, IdAllocator ids) {
+    this.ids = ids;
     this.run = run;
     this.producers = producers;
     this.answers = answers;
@@ -99,8 +103,41 @@ final class Scenarios {
         });
   }
 
+  /** Keeps flushed records open for up to 1.3 s at a time, so that other transactions pass them. */
+  void commitSlowly() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    runTransaction(
+        producers.chooseProducer(),
+        null,
+        (submission, handle) -> {
+          do {
+            submission.flushRecords();
+            LockSupport.parkNanos(random.nextLong(40_000_000L << random.nextInt(6)));
+          } while (random.nextInt(3) == 0);
+          if (random.nextInt(5) == 0) {
+            submission.abortTransaction();
+          } else {
+            followUp(submission.commitTransaction(), null);
+          }
+        });
+  }
+
+  /** Commits a key over HTTP, while another node or a native producer gets the same key. */
+  void commitOverHttp(HttpProducer httpProducer) {
+    String key = createKey();
+    Runnable post = () -> httpProducer.commitKey(key);
+    runConcurrently(
+        post,
+        ThreadLocalRandom.current().nextBoolean()
+            ? post
+            : () -> commitKey(producers.chooseProducer(), key));
+  }
+
+  /** One key in ten depends only on the time, so all processes contend for it. */
   private String createKey() {
-    return "key-" + run.runId() + "-" + nextId.getAndIncrement();
+    return ThreadLocalRandom.current().nextInt(10) == 0
+        ? "shared-" + run.runId() + "-" + Interval.getNowMicros() / SHARED_KEY_MICROS
+        : "key-" + run.runId() + "-" + ids.allocateId();
   }
 
   /** Calls {@code commitRecords}, and after half of the unknown outcomes on another producer. */
@@ -156,7 +193,7 @@ final class Scenarios {
   }
 
   private RecordedSubmission createSubmission(Producer producer, @Nullable String key) {
-    return new RecordedSubmission(run, answers, nextId.getAndIncrement(), producer, key);
+    return new RecordedSubmission(run, answers, ids.allocateId(), producer, key);
   }
 
   /** Starts {@code second} 0 to 32 ms after {@code first}, and waits for both. */

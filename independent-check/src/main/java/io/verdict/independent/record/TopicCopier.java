@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -20,7 +21,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * A group member that runs the client guide's consume-transform-produce loop. Each copy keeps the
- * partition and the value of its input, and has the input's offset as its key.
+ * partition index and the value of its input, and has the input's offset as its key.
  */
 record TopicCopier(String bootstrapServers, Run run) {
   void copyUntilTime(long endMicros) {
@@ -41,16 +42,20 @@ record TopicCopier(String bootstrapServers, Run run) {
             "heartbeat.interval.ms", "500");
     Map<String, String> producerProperties =
         Map.of("bootstrap.servers", bootstrapServers, "transaction.timeout.ms", "10000");
+    List<String> topics =
+        IntStream.range(0, Run.TOPIC_COUNT)
+            .mapToObj(index -> run.getPartition(index).topic())
+            .toList();
     try (KafkaConsumer<String, String> consumer =
             TopicReader.openConsumer(bootstrapServers, consumerProperties);
         VerdictProducer<String, String> producer =
             VerdictProducer.open(
                 producerProperties, new StringSerializer(), new StringSerializer())) {
-      consumer.subscribe(List.of(run.topic()));
+      consumer.subscribe(topics);
       while (!isFinished.test(consumer)) {
         if (!copyBatch(consumer, producer)) {
           consumer.unsubscribe();
-          consumer.subscribe(List.of(run.topic()));
+          consumer.subscribe(topics);
         }
       }
     }
@@ -68,9 +73,10 @@ record TopicCopier(String bootstrapServers, Run run) {
       for (ConsumerRecord<String, String> record : input) {
         if (record.value().startsWith(run.runId())) {
           String key = Long.toString(record.offset());
+          int partitionIndex = run.getPartitionIndex(record.topic(), record.partition());
           producer.sendRecord(
               transaction,
-              new ProducerRecord<>(run.getCopyTopic(), record.partition(), key, record.value()));
+              new ProducerRecord<>(run.getCopyTopic(), partitionIndex, key, record.value()));
         }
       }
       producer.sendOffsetsToTransaction(transaction, input.nextOffsets(), consumer.groupMetadata());

@@ -1,6 +1,7 @@
 package io.verdict.independent.record;
 
 import io.verdict.independent.history.Event.Delivery;
+import io.verdict.independent.history.Event.EndOffsets;
 import io.verdict.independent.history.Event.Reader;
 import io.verdict.independent.history.Event.ReaderFailure;
 import io.verdict.independent.history.Event.Run;
@@ -10,11 +11,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Reads every partition from offset 0 with a stock consumer, and records this run's records. */
@@ -40,10 +43,32 @@ record TopicReader(String bootstrapServers, Run run, Reader reader, HistoryFile 
     readRecords(new EndDetector(listPartitions())::hasReachedEnd);
   }
 
+  void queryEndOffsetsUntilTime(long endMicros) {
+    List<TopicPartition> partitions = listPartitions();
+    try (KafkaConsumer<String, String> consumer = openConsumer(bootstrapServers, Map.of())) {
+      while (Interval.getNowMicros() < endMicros) {
+        long startMicros = Interval.getNowMicros();
+        try {
+          Map<TopicPartition, Long> offsets = consumer.endOffsets(partitions);
+          history.appendEvent(
+              new EndOffsets(
+                  Interval.measureSince(startMicros),
+                  partitions.stream().map(offsets::get).toList()));
+        } catch (TimeoutException exception) {
+          System.err.println("An end offset query failed: " + exception.getMessage());
+        }
+        LockSupport.parkNanos(20_000_000);
+      }
+    }
+  }
+
   List<TopicPartition> listPartitions() {
-    String topic = reader == Reader.COPY ? run.getCopyTopic() : run.topic();
     return IntStream.range(0, run.partitionCount())
-        .mapToObj(partition -> new TopicPartition(topic, partition))
+        .mapToObj(
+            index ->
+                reader == Reader.COPY
+                    ? new TopicPartition(run.getCopyTopic(), index)
+                    : run.getPartition(index))
         .toList();
   }
 
@@ -75,7 +100,9 @@ record TopicReader(String bootstrapServers, Run run, Reader reader, HistoryFile 
       history.appendEvent(
           new Delivery(
               reader,
-              record.partition(),
+              reader == Reader.COPY
+                  ? record.partition()
+                  : run.getPartitionIndex(record.topic(), record.partition()),
               reader == Reader.COPY ? Long.parseLong(record.key()) : record.offset(),
               value.submissionId(),
               value.writeIndex(),

@@ -30,6 +30,8 @@ class CorruptedHistoryTest {
     history.addOutage(Outage.Kind.CONTROLLERS, 19, 40);
     history.addAnswer("handle-1", Query.RESOLVE, State.COMMITTED, 20, 49.9, 0);
     history.first.deliveryTime = 59.9;
+    history.addFailedCommit(20);
+    history.addFailedCommit(49.9);
     assertThat(history.findViolations()).isEmpty();
   }
 
@@ -124,7 +126,8 @@ class CorruptedHistoryTest {
             Violation.OFFSET_CONFLICT),
         createCase(history -> history.first.offsets = List.of(0L, 2L), Violation.OFFSET_CONFLICT),
         createCase(
-            history -> history.extraEvents.add(new Delivery(Reader.LIVE, 0, 11, 1, 1, true, 0)),
+            history ->
+                history.extraEvents.add(new Delivery(Reader.LIVE, 0, 11, 1, 1, true, 15_000_000)),
             Violation.DELIVERY_ORDER,
             Violation.DUPLICATE_RECORD),
         createCase(
@@ -144,6 +147,19 @@ class CorruptedHistoryTest {
               history.second.callEnd = 9;
             },
             Violation.REAL_TIME_ORDER),
+        createCase(
+            history -> {
+              history.second.begin = history.second.flush = history.second.callStart = 8;
+              history.addAnswer("handle-1", Query.STATUS, State.COMMITTED, 8, 9, 0);
+            },
+            Violation.REAL_TIME_ORDER),
+        createCase(history -> history.addEndOffset(13.1, 11), Violation.STALE_END_OFFSET),
+        createCase(
+            history -> {
+              history.addFailedCommit(20);
+              history.addFailedCommit(30.1);
+            },
+            Violation.UNAVAILABLE_PARTITION),
         createCase(
             history -> history.extraEvents.add(new ReaderFailure(Reader.LIVE, "truncated")),
             Violation.READER_FAILURE),

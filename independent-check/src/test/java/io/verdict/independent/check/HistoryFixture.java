@@ -73,6 +73,28 @@ final class HistoryFixture {
     extraEvents.add(new ProducerOpening(producerId, "id", createInterval(start, end)));
   }
 
+  void addEndOffset(double time, long offset) {
+    extraEvents.add(new Event.EndOffsets(createInterval(time, time), List.of(offset)));
+  }
+
+  void addFailedCommit(double time) {
+    Interval call = createInterval(time, time);
+    extraEvents.add(
+        new Submission(
+            100L + extraEvents.size(),
+            0,
+            null,
+            null,
+            Ending.KAFKA_TRANSACTION,
+            call.startMicros(),
+            List.of(new Write(0, call)),
+            call,
+            Result.ABORTED,
+            "",
+            1,
+            List.of()));
+  }
+
   void addOutage(Outage.Kind kind, double start, double end) {
     outages.add(Outage.parseOutage(kind + ":" + start + ":" + end));
   }
