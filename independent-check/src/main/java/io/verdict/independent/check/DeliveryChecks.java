@@ -160,12 +160,6 @@ final class DeliveryChecks {
           latestFlushMicros.merge(submission.producerId(), flush.startMicros(), Math::max);
       // A retried attempt takes a new position.
       if (submission.attemptCount() <= 1) {
-        if (latestBeginMicros > flush.endMicros()
-            && flush.endMicros() < submission.endCall().startMicros()
-            && submission.ending().isNative()) {
-          report.incrementCount(
-              "flushed records that a later transaction passed, " + delivery.reader());
-        }
         report.require(
             latestMicros <= flush.endMicros(), Violation.FLUSH_ORDER, delivery, submission);
       }

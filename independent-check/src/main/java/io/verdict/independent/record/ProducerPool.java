@@ -20,7 +20,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class ProducerPool implements AutoCloseable {
   record Producer(int producerId, int slotIndex, VerdictProducer<String, String> client) {}
 
-  private static final int SLOT_COUNT = 16;
+  private static final int BUSY_SLOT_COUNT = 16;
+  private static final int SLOT_COUNT = 24;
   private static final int SHARED_SLOT_COUNT = 2;
   private static final int ZOMBIE_LIFETIME_SECONDS = 8;
 
@@ -41,11 +42,16 @@ final class ProducerPool implements AutoCloseable {
   }
 
   Producer chooseProducer() {
-    return slots.get(ThreadLocalRandom.current().nextInt(SLOT_COUNT));
+    return slots.get(ThreadLocalRandom.current().nextInt(BUSY_SLOT_COUNT));
+  }
+
+  /** Returns a producer with few transactions, so that no later one prevents a deferral. */
+  Producer chooseIdleProducer() {
+    return slots.get(ThreadLocalRandom.current().nextInt(BUSY_SLOT_COUNT, SLOT_COUNT));
   }
 
   Producer chooseReplaceableProducer() {
-    return slots.get(ThreadLocalRandom.current().nextInt(SLOT_COUNT / 2));
+    return slots.get(ThreadLocalRandom.current().nextInt(BUSY_SLOT_COUNT / 2));
   }
 
   /** Opens the transactional id of {@code producer} again. The old instance stays open a while. */

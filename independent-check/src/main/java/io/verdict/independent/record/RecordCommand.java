@@ -165,7 +165,7 @@ public final class RecordCommand implements Callable<Integer> {
     startThreads(threadCount / processCount, rate, scenarios::runRandomScenario);
     startThreads(4, 2.0 / processCount, scenarios::commitOnZombie);
     startThreads(2, 0.2 / processCount, scenarios::exceedTimeout);
-    startThreads(8, rate / 50, scenarios::commitSlowly);
+    startThreads(8, rate / 20, scenarios::commitSlowly);
     if (!httpUrls.isEmpty()) {
       HttpProducer httpProducer = new HttpProducer(httpUrls, run, answers.history(), ids);
       startThreads(16, rate / 20, () -> scenarios.commitOverHttp(httpProducer));

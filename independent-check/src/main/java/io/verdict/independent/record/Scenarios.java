@@ -107,7 +107,7 @@ final class Scenarios {
   void commitSlowly() {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     runTransaction(
-        producers.chooseProducer(),
+        random.nextInt(4) == 0 ? producers.chooseProducer() : producers.chooseIdleProducer(),
         null,
         (submission, handle) -> {
           do {
