@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import java.util.Set;
 import io.verdict.protocol.transaction.KeyHandle;
 import java.time.Instant;
 import java.util.List;
@@ -13,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyedCommitCall extends CommitCall {
   final KeyHandle handle;
-
-/** The partitions that the first attempt waited for. Confined to the event loop. */
- Set<Integer> stragglerGroupIds = Set.of();
 
   private final @Nullable Instant keyCreationTime;
   private final long transactionTimeoutNanos;

@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import io.verdict.protocol.message.GatewayMessage.VotesOverdue;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
@@ -61,7 +60,7 @@ final class ProducerSession implements GatewayClient.Listener {
 
   @Override
   public void onResponse(Message message) {
-    if (message instanceof VotesOverdue overdue) { driver.abortBlocker(overdue); } else if (message instanceof WritesAcknowledged acknowledgement) {
+    if (message instanceof WritesAcknowledged acknowledgement) {
       driver.decisions.receiveAcknowledgement(acknowledgement);
     } else if (message instanceof BrokerMessage.WriteResponse response) {
       driver.receiveWriteResponse(response);

@@ -1,6 +1,5 @@
 package io.verdict.client;
 
-import io.verdict.protocol.message.GatewayMessage.VotesOverdue;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.ErrorCode;
@@ -91,19 +90,6 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   /** Aborts {@code transaction} unless its commit request may have left. */
   void abortTransaction(Transaction transaction, AbortReason reason, String detail) {
     failTransaction(transaction, reason, null, detail);
-  }
-
-  /** Aborts a first attempt that holds its other partitions while it waits for a straggler. */
-  void abortBlocker(VotesOverdue overdue) {
-    Transaction transaction = decisions.getTransaction(overdue.transactionId());
-    if (transaction != null && transaction.getCommitCall() instanceof KeyedCommitCall call && call.getAttemptCount() == 1) {
-      List<Write> writes = transaction.progress.votingWrites;
-      call.stragglerGroupIds = new HashSet<>();
-      for (int index = 0; index < writes.size(); index++) {
-        if ((overdue.votedParts() >>> index & 1) == 0) { call.stragglerGroupIds.add(writes.get(index).groupId); }
-      }
-      withdrawCommit(transaction, AbortReason.WRITE_FAILED, null, "A partition was slow");
-    }
   }
 
   void receiveWriteResponse(BrokerMessage.WriteResponse response) {
@@ -322,10 +308,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     }
     if (flush.commit()) {
       destinations.addCall(requireNonNull(transaction.getCommitCall()), writes);
-      if (transaction.getCommitCall() instanceof KeyedCommitCall call && !call.stragglerGroupIds.isEmpty()) {
-        progress.withheldWrites = writes.stream().filter(write -> !call.stragglerGroupIds.contains(write.groupId)).toList();
-        writes.removeAll(progress.withheldWrites);
-      } else { decisions.attachCommit(transaction, writes); }
+      decisions.attachCommit(transaction, writes);
     }
     for (Write write : writes) {
       progress.writes.add(write);
@@ -379,17 +362,6 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   private void advanceTransaction(Transaction transaction) {
     TransactionProgress progress = transaction.progress;
     if (progress.pendingWriteCount > 0) {
-      return;
-    }
-    if (!progress.withheldWrites.isEmpty() && transaction.getOutcome() == null) {
-      List<Write> writes = progress.withheldWrites;
-      progress.withheldWrites = List.of();
-      decisions.attachCommit(transaction, writes);
-      for (Write write : writes) {
-        progress.writes.add(write);
-        progress.pendingWriteCount++;
-        writeSender.addWrite(write, loop.getMonotonicNanos());
-      }
       return;
     }
     progress.writes.clear();

@@ -24,9 +24,6 @@ final class TransactionProgress {
 
   int pendingWriteCount;
 
-/** Sent once the writes to the stragglers are acknowledged. */
- List<Write> withheldWrites = List.of();
-
   /** The writes that carry the commit request, until the shard acknowledges them. */
   List<Write> votingWrites = List.of();
 

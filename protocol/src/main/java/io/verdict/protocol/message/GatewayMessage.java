@@ -122,8 +122,4 @@ public sealed interface GatewayMessage extends Message {
   @Tag(14)
   record WritesAcknowledged(TransactionId transactionId, long[] baseOffsets)
       implements GatewayMessage {}
-
-  /** Tells a producer that only the parts in the bit set {@code votedParts} have voted in time. */
-  @Tag(15)
-  record VotesOverdue(TransactionId transactionId, long votedParts) implements GatewayMessage {}
 }

@@ -20,10 +20,6 @@ import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.PacedSender;
 import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class VoteSender implements ClusterView.Listener {
   private static final int MAX_RETAINED_VOTES = 100_000;
-
-  /**
-   * An experiment of journal/gateway.md: the gateway, not the shard, waits for a commit's writes.
-   */
-  private static final boolean VOTES_VIA_GATEWAY =
-      System.getenv("EXPERIMENT_VOTES_VIA_GATEWAY") != null;
 
   private record SentVote(int groupId, WriteVote vote) {}
 
@@ -71,21 +61,6 @@ final class VoteSender implements ClusterView.Listener {
             connection.send(
                 new TransactionStatus(
                     request.commit().transactionId(), ErrorCode.NOT_LEADER, null, 0)));
-    if (VOTES_VIA_GATEWAY) {
-      Map<TransactionId, List<WriteVote>> tallies = new HashMap<>();
-      dispatcher.register(
-          WriteVote.class,
-          (leader, vote) -> {
-            List<WriteVote> tally =
-                tallies.computeIfAbsent(vote.transactionId(), unused -> new ArrayList<>());
-            tally.removeIf(earlier -> earlier.part().index() == vote.part().index());
-            tally.add(vote);
-            if (tally.size() == vote.part().count()) {
-              tallies.remove(vote.transactionId());
-              tally.forEach(this::sendVote);
-            }
-          });
-    }
     context.cluster().addListener(this);
     context
         .loop()
@@ -161,12 +136,8 @@ final class VoteSender implements ClusterView.Listener {
     @Override
     public void send(Message message) {
       if (message instanceof WriteResponse response && response.error() == ErrorCode.NONE) {
-        WriteVote vote = producer.createVote(transactionId, part, response.baseOffset());
-        if (VOTES_VIA_GATEWAY) {
-          producer.sendToGateway(vote);
-        } else {
-          votes.castVote(response.groupId(), vote);
-        }
+        votes.castVote(
+            response.groupId(), producer.createVote(transactionId, part, response.baseOffset()));
       } else {
         producer.send(message);
       }

@@ -1,7 +1,5 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.message.GatewayMessage.VotesOverdue;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
@@ -27,9 +25,6 @@ final class VoteCollector {
   /** Each gateway has its own tally, because the producer may no longer hear an earlier one. */
   private record TallyKey(TransactionId transactionId, long clientId) {}
 
-  /** An experiment of journal/abort-the-blocker.md: how long a vote may follow the first. */
-  private static final long STRAGGLER_NANOS = MILLISECONDS.toNanos(Long.parseLong(System.getenv().getOrDefault("EXPERIMENT_STRAGGLER_MILLIS", "0")));
-
   private final LoopContext context;
   private final BrokerLinks brokers;
   private final int maxTallyCount;
@@ -49,17 +44,6 @@ final class VoteCollector {
   void registerHandlers() {
     context.dispatcher().register(WriteVote.class, this::countVote);
     context.loop().scheduleRepeating(lifetimeNanos, this::expireTallies);
-    if (STRAGGLER_NANOS > 0) { context.loop().scheduleRepeating(STRAGGLER_NANOS / 4, this::reportStragglers); }
-  }
-
-  private void reportStragglers() {
-    for (Tally tally : tallies.values()) {
-      if (context.loop().getActiveNanos() - tally.startNanos < STRAGGLER_NANOS) { return; }
-      if (!tally.isReported) {
-        tally.isReported = true;
-        tally.sendToGateway(new VotesOverdue(tally.firstVote.transactionId(), tally.votedParts));
-      }
-    }
   }
 
   private void countVote(Connection partitionLeader, WriteVote vote) {
@@ -97,7 +81,7 @@ final class VoteCollector {
     /** Has a bit for each part index with a vote. */
     private long votedParts;
 
-    private boolean isIdle; private boolean isReported; private final long startNanos = context.loop().getActiveNanos();
+    private boolean isIdle;
 
     Tally(WriteVote firstVote) {
       this.firstVote = firstVote;

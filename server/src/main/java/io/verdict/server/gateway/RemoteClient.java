@@ -65,10 +65,6 @@ public final class RemoteClient implements Connection {
         transactionId, part, baseOffset, gatewayId, gatewayPeer.loopIndex(), identity);
   }
 
-  public void sendToGateway(Message message) {
-    gateway.send(message);
-  }
-
   void recordRequest() {
     lastReceiveNanos = gateway.getLastReceiveNanos();
   }
