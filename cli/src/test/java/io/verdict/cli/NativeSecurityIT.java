@@ -30,6 +30,7 @@ import io.verdict.protocol.message.GatewayMessage.AttachProducer;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -210,7 +211,9 @@ class NativeSecurityIT {
         byte[] votingWrite =
             MessageCodec.INSTANCE.encode(
                 new VotingWrite(
-                    new Write(groupId, id, 1, 1, 1_000, batch), new CommitPart(0, 1, commit)));
+                    new Write(groupId, id, 1, 1, 1_000, batch),
+                    new CommitPart(0, 1, commit),
+                    new ReturnAddress(0, 0, 0)));
         for (Forward forward :
             List.of(
                 new Forward(GroupIds.getShardGroupId(id.shard()), commit),

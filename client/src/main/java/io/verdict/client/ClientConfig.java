@@ -60,6 +60,7 @@ final class ClientConfig {
         ConfigDef.Type.INT,
         1_000,
         between(1, Limits.MAX_IN_FLIGHT_TRANSACTIONS));
+    defineProperty("max.leader.connections", ConfigDef.Type.INT, 128, atLeast(0));
     defineProperty("buffer.memory", ConfigDef.Type.LONG, 32L << 20, atLeast(1));
     defineProperty(
         "compression.type",

@@ -104,15 +104,18 @@ final class DecisionSender {
       // The answer to an abort request can be a commit, whose acknowledgement was lost.
       finishVotingWrites(transaction, index -> RecordPosition.UNKNOWN_OFFSET);
       long writeWaitNanos = loop.getMonotonicNanos() - transaction.progress.lastVoteRouteNanos;
-      recordResponseTime(transaction, Math.min(view.retries.getWaitNanos(request), writeWaitNanos));
+      recordResponseTime(
+          transaction,
+          Math.min(view.retries.getWaitNanos(request), writeWaitNanos),
+          request.wasResent());
     }
   }
 
   /**
    * Records the time from the latest route change of any request of a transaction to its answer.
    */
-  void recordResponseTime(Transaction transaction, long responseNanos) {
-    view.retries.recordResponseTime(responseNanos);
+  void recordResponseTime(Transaction transaction, long responseNanos, boolean wasResent) {
+    view.retries.recordResponseTime(responseNanos, wasResent);
     CommitCall call = transaction.getCommitCall();
     if (call != null) {
       call.recordResponseTime(responseNanos);
@@ -148,6 +151,7 @@ final class DecisionSender {
       return view.sendRequest(request.getGroupId(), request.message, cause);
     }
     if (cause == RetryScheduler.Cause.TIMEOUT) {
+      progress.votingWrites.forEach(write -> writeSender.suspectPath(write.groupId));
       view.probeLeaders(
           IntStream.concat(
                   IntStream.of(request.getGroupId()),

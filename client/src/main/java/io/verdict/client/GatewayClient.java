@@ -12,6 +12,7 @@ import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
 import io.verdict.protocol.message.HealthMessage.CallReport;
@@ -57,6 +58,8 @@ final class GatewayClient implements GatewayPool.Owner {
   /** Resends all of the producer's requests. */
   final RetryScheduler retries;
 
+  final long maxLeaderConnections;
+
   private final EventLoop loop;
   private final MetadataFollower follower = new MetadataFollower();
   private final GatewayPool pool;
@@ -75,6 +78,7 @@ final class GatewayClient implements GatewayPool.Owner {
   GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
     this.loop = loop;
     this.listener = listener;
+    maxLeaderConnections = config.getLong("max.leader.connections");
     retries =
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
     retries.setTransferTime(this::getTransferNanos);
@@ -140,6 +144,11 @@ final class GatewayClient implements GatewayPool.Owner {
     return pool.getOutdatedNodeAddress();
   }
 
+  /** Requires {@link #canSend}. */
+  ReturnAddress getReturnAddress() {
+    return pool.getReturnAddress();
+  }
+
   boolean canSend() {
     Connection gateway = pool.getActiveConnection();
     return gateway != null && gateway.isWritable() && isClusterUpgraded();
@@ -188,7 +197,7 @@ final class GatewayClient implements GatewayPool.Owner {
     if (loop.getActiveNanos() >= nextLeaderProbeNanos && canSend()) {
       nextLeaderProbeNanos = loop.getActiveNanos() + getTiming().getGatewayProbeIntervalNanos();
       for (int groupId : groupIds) {
-        pool.comparePaths(groupId, getTransferNanos());
+        pool.comparePaths(groupId, getBacklogNanos());
       }
     }
   }
@@ -251,6 +260,12 @@ final class GatewayClient implements GatewayPool.Owner {
     return unacknowledgedBytes * TRANSFER_NANOS_PER_BYTE;
   }
 
+  /** Under overload probes wait in queues too, and a change of gateway would resend everything. */
+  private long getBacklogNanos() {
+    return getTransferNanos()
+        + Math.max(0, retries.getLongestResponseNanos() - getTiming().getMaxUnqueuedCommitNanos());
+  }
+
   private void setDescription(ClusterDescription received) {
     if (description == null) {
       confirmationNanos = new long[received.shardCount()];
@@ -278,7 +293,7 @@ final class GatewayClient implements GatewayPool.Owner {
     Connection gateway = pool.getActiveConnection();
     if (gateway != null && isProbeDue(gateway)) {
       lastProbeNanos = loop.getActiveNanos();
-      pool.comparePaths(PathComparisons.GATEWAY, getTransferNanos());
+      pool.comparePaths(PathComparisons.GATEWAY, getBacklogNanos());
     }
   }
 

@@ -1,16 +1,19 @@
 package io.verdict.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Description;
 import io.verdict.protocol.message.GatewayMessage.AttachProducer;
+import io.verdict.protocol.message.GatewayMessage.DetachProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -75,6 +78,7 @@ final class GatewayPool {
 
   private long lastAttemptNanos;
   private int nextFallbackIndex;
+  private boolean isPoolClosed;
 
   GatewayPool(EventLoop loop, List<Address> bootstrapAddresses, Owner owner) {
     this.loop = loop;
@@ -86,6 +90,13 @@ final class GatewayPool {
 
   @Nullable Connection getActiveConnection() {
     return active == null ? null : active.connection;
+  }
+
+  /** Requires an active gateway. */
+  ReturnAddress getReturnAddress() {
+    Link gateway = requireNonNull(active);
+    return new ReturnAddress(
+        gateway.nodeId, gateway.connection.getPeer().loopIndex(), gateway.clientId);
   }
 
   /** Returns the address and cause of the latest connection failure. */
@@ -142,6 +153,7 @@ final class GatewayPool {
   }
 
   void close() {
+    isPoolClosed = true;
     List<Link> links = listLinks();
     active = null;
     standby = null;
@@ -264,6 +276,7 @@ final class GatewayPool {
     long expiryNanos;
 
     int nodeId = NodeIdentity.NO_NODE;
+    long clientId;
     private boolean isClosed;
 
     Link(Address address, long lifetimeNanos) {
@@ -337,6 +350,7 @@ final class GatewayPool {
       if (message instanceof GatewayStatus status && !isClosed) {
         comparisons.recordAnswer(PathComparisons.GATEWAY, status.requestNanos(), this == active);
         if (attempts.remove(this)) {
+          clientId = status.clientId();
           completeAttempt();
         }
       }
@@ -370,6 +384,9 @@ final class GatewayPool {
     }
 
     void closeLink() {
+      if (!isPoolClosed && nodeId != NodeIdentity.NO_NODE) {
+        connection.send(new DetachProducer());
+      }
       isClosed = true;
       connection.close();
     }

@@ -190,11 +190,13 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   /** Fails the waiting flushes. Transactions that are still open must have been aborted. */
   void close() {
     processFlushes();
+    writeSender.close();
   }
 
   @Override
   public void onWriteAcknowledged(Write write, long baseOffset) {
-    decisions.recordResponseTime(write.transaction, loop.getMonotonicNanos() - write.routeNanos);
+    decisions.recordResponseTime(
+        write.transaction, loop.getMonotonicNanos() - write.routeNanos, write.sendCount > 1);
     write.transaction.progress.setPositions(write, baseOffset);
     write.transaction.progress.pendingWriteCount--;
     advanceTransaction(write.transaction);

@@ -14,6 +14,7 @@ final class Write {
   final int[] recordIndexes;
 
   long sequence;
+  int sendCount;
 
   long baseOffset = RecordPosition.UNKNOWN_OFFSET;
 

@@ -7,6 +7,8 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,6 +25,7 @@ final class WriteSender {
   private final GatewayClient view;
   private final Listener listener;
   private final RetryScheduler retries;
+  private final LeaderConnections leaders;
 
   /**
    * Sequences continue across producer epochs, so a late response, which names no epoch, never
@@ -45,6 +48,7 @@ final class WriteSender {
     this.view = view;
     this.listener = listener;
     retries = view.retries;
+    leaders = new LeaderConnections(loop, view, view.maxLeaderConnections, this::resendLostWrites);
   }
 
   void addWrite(Write write, long nowNanos) {
@@ -116,6 +120,18 @@ final class WriteSender {
     }
   }
 
+  /** Sends a partition's next writes through the gateway, because one of them has timed out. */
+  void suspectPath(int groupId) {
+    Queue queue = queueByGroup.get(groupId);
+    if (queue != null && queue.leader != null) {
+      leaders.suspendConnection(queue.leader);
+    }
+  }
+
+  void close() {
+    leaders.close();
+  }
+
   /** Fails the pending writes of a partition that was deleted or has lost its quorum. */
   void checkPartition(int groupId) {
     boolean deleted = view.getMetadata().isPartitionDeleted(groupId);
@@ -138,6 +154,12 @@ final class WriteSender {
         || error == ErrorCode.UNKNOWN_TOPIC;
   }
 
+  private void resendLostWrites(Connection lost) {
+    retries.resendRequests(
+        request -> request instanceof Queue queue && lost.equals(queue.leader),
+        RetryScheduler.Cause.ROUTE_CHANGE);
+  }
+
   /** A partition's writes from the lowest pending one on; it exists only while there is one. */
   private final class Queue extends RetryScheduler.Request {
     final int groupId;
@@ -145,6 +167,12 @@ final class WriteSender {
 
     /** The writes from this sequence on wait for the end of a backoff. */
     long firstUnsentSequence;
+
+    /** The direct connection that carried the latest write, or null for the gateway. */
+    @Nullable Connection leader;
+
+    /** Until then writes keep using the gateway, because a direct one would overtake them. */
+    private long gatewayDeadlineNanos;
 
     Queue(int groupId, long firstSequence) {
       this.groupId = groupId;
@@ -164,8 +192,14 @@ final class WriteSender {
           return true;
         }
         view.probeLeaders(groupId);
+        suspectPath(groupId);
         firstUnsentSequence = 0;
-      } else if (cause != RetryScheduler.Cause.BACKOFF) {
+      } else if (cause == RetryScheduler.Cause.BACKOFF) {
+        // A failed connection that is full causes backoffs, and never a timeout.
+        if (retries.getWaitNanos(this) > view.getTiming().getMaxResendNanos()) {
+          suspectPath(groupId);
+        }
+      } else {
         long nowNanos = loop.getMonotonicNanos();
         writes.forEach(write -> write.routeNanos = nowNanos);
         firstUnsentSequence = 0;
@@ -192,7 +226,17 @@ final class WriteSender {
       if (write.batch == null) {
         return true;
       }
-      long remainingNanos = write.transaction.deadlineNanos - loop.getMonotonicNanos();
+      long nowNanos = loop.getMonotonicNanos();
+      if (nowNanos >= gatewayDeadlineNanos) {
+        leader = leaders.findConnection(groupId);
+        if (leader == null) {
+          gatewayDeadlineNanos = nowNanos + view.getTiming().getInitialResendNanos();
+        }
+      }
+      if (!view.canSend() || (leader != null && !leader.isWritable())) {
+        return false;
+      }
+      long remainingNanos = write.transaction.deadlineNanos - nowNanos;
       var message =
           new BrokerMessage.Write(
               groupId,
@@ -201,11 +245,16 @@ final class WriteSender {
               writes.getFirst().sequence,
               (int) Math.max(NANOSECONDS.toMillis(remainingNanos), 1),
               write.batch);
-      if (!view.sendToLeader(
-          groupId,
-          write.commitPart == null ? message : new VotingWrite(message, write.commitPart))) {
-        return false;
+      Message request =
+          write.commitPart == null
+              ? message
+              : new VotingWrite(message, write.commitPart, view.getReturnAddress());
+      if (leader == null) {
+        view.sendToLeader(groupId, request);
+      } else {
+        leader.send(request);
       }
+      write.sendCount++;
       firstUnsentSequence = Math.max(firstUnsentSequence, write.sequence + 1);
       return true;
     }

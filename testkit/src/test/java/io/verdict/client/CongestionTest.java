@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
@@ -60,6 +61,22 @@ class CongestionTest extends SimulatedClientFixture {
 
     assertThat(latenciesMillis).hasSizeGreaterThan(MEASURED_STEP_COUNT / 2 * 95 / 100);
     assertThat(Collections.max(latenciesMillis)).isLessThan(1_000);
+  }
+
+  @Test
+  void resendsNothingWhileAQueueGrowsAndThenRefusesToBegin() {
+
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    runOpenLoop(3);
+
+    assertThat(cluster.getRequests(CommitTransaction.class))
+        .extracting(CommitTransaction::transactionId)
+        .doesNotHaveDuplicates();
+    assertThatThrownBy(() -> startCommits(100))
+        .isInstanceOfSatisfying(
+            RefusedException.class,
+            refusal -> assertThat(refusal.getReason()).isEqualTo(Unknown.Reason.OVERLOADED));
   }
 
   @Test

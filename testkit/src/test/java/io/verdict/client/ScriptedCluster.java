@@ -197,14 +197,17 @@ final class ScriptedCluster implements ConnectionHandler {
       subscribers.add(connection);
       sendUpdates();
     } else {
-      receiveRequest(connection::send, message);
+      receiveLeaderRequest(connection::send, message);
     }
   }
 
   private void receiveForwardedRequest(Connection connection, byte[] encoded) {
     Requester producer =
         response -> connection.send(new LeaderResponse(MessageCodec.INSTANCE.encode(response)));
-    Message message = MessageCodec.INSTANCE.decode(encoded);
+    receiveLeaderRequest(producer, MessageCodec.INSTANCE.decode(encoded));
+  }
+
+  private void receiveLeaderRequest(Requester producer, Message message) {
     if (message instanceof VotingWrite voting) {
       receiveRequest(
           response -> countVote(producer, voting, (BrokerMessage.WriteResponse) response),
@@ -258,7 +261,7 @@ final class ScriptedCluster implements ConnectionHandler {
           IntStream.range(0, hasQuorum ? SHARD_COUNT : 0)
               .mapToObj(shard -> new ShardEvidence(shard, 0, false))
               .toList();
-      connection.send(new GatewayStatus(probe.requestNanos(), evidence));
+      connection.send(new GatewayStatus(probe.requestNanos(), 0, evidence));
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {
       connection.send(openProducer(open));
     } else if (message instanceof BrokerMessage.Write write) {

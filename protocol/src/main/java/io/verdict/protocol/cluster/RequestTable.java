@@ -99,7 +99,7 @@ public final class RequestTable<K, V> {
       retries.resendAfterBackoff(request);
       return null;
     }
-    retries.recordResponseTime(retries.getWaitNanos(request));
+    retries.recordResponseTime(retries.getWaitNanos(request), request.wasResent());
     return removeRequest(key);
   }
 

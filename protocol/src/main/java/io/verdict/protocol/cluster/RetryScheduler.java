@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class RetryScheduler implements ClusterView.Listener {
     private int timeoutCount;
     private long dueNanos;
 
+    /** The start of the running timeout, after the allowance for the transfer. */
+    private long timeoutStartNanos;
+
     /** When the request was added, made progress or had its route changed. */
     private long waitStartNanos;
 
@@ -65,6 +69,11 @@ public final class RetryScheduler implements ClusterView.Listener {
 
     /** Returns false if the request could not be sent, which starts a backoff. */
     protected abstract boolean sendRequest(Cause cause);
+
+    /** Returns whether its wait includes a loss or a refusal, and so is no response time. */
+    public final boolean wasResent() {
+      return failureCount + timeoutCount > 0;
+    }
 
     public final boolean isBackingOff() {
       return isBackingOff;
@@ -159,8 +168,13 @@ public final class RetryScheduler implements ClusterView.Listener {
     request.next = null;
   }
 
-  /** Adapts the timeout to a request's response time, counted from its latest route change. */
-  public void recordResponseTime(long responseNanos) {
+  /**
+   * Adapts the timeout to a request's wait since its latest route change. That of a resent request
+   * may be an outage, so it counts only up to the initial timeout.
+   */
+  public void recordResponseTime(long waitNanos, boolean wasResent) {
+    long boundNanos = new ClientTiming(timing.get()).getInitialResendNanos();
+    long responseNanos = wasResent ? Math.min(waitNanos, boundNanos) : waitNanos;
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos >= periodEndNanos) {
       periodEndNanos = nowNanos + new ClientTiming(timing.get()).getMaxResendNanos();
@@ -168,6 +182,11 @@ public final class RetryScheduler implements ClusterView.Listener {
       maxResponseNanos = 0;
     }
     maxResponseNanos = Math.max(maxResponseNanos, responseNanos);
+  }
+
+  /** Returns the longest recent response time, or -1. */
+  public long getLongestResponseNanos() {
+    return Math.max(maxResponseNanos, previousMaxResponseNanos);
   }
 
   /** Returns how long {@code request} has waited for its current destination. */
@@ -249,15 +268,25 @@ public final class RetryScheduler implements ClusterView.Listener {
     }
   }
 
-  /** A mean would hide one saturated leader among many, and resends would add to its load. */
   private void startTimeout(Request request, long nowNanos) {
-    ClientTiming limits = new ClientTiming(timing.get());
-    long longestNanos = Math.max(maxResponseNanos, previousMaxResponseNanos);
-    long timeoutNanos = longestNanos < 0 ? limits.getInitialResendNanos() : longestNanos * 3 / 2;
-    timeoutNanos = Math.max(timeoutNanos, limits.getMinResendNanos()) + transferNanos.getAsLong();
-    timeoutNanos <<= Math.min(request.timeoutCount, MAX_DOUBLINGS);
     request.isBackingOff = false;
-    setDueTime(request, nowNanos + Math.min(timeoutNanos, limits.getMaxResendNanos()));
+    long maxNanos = new ClientTiming(timing.get()).getMaxResendNanos();
+    request.timeoutStartNanos = nowNanos + Math.min(transferNanos.getAsLong(), maxNanos);
+    setDueTime(request, computeTimeoutEndNanos(request));
+  }
+
+  /** A mean would hide one saturated leader among many, and resends would add to its load. */
+  private long computeTimeoutEndNanos(Request request) {
+    ClientTiming limits = new ClientTiming(timing.get());
+    long longestNanos = getLongestResponseNanos();
+    long timeoutNanos = longestNanos < 0 ? limits.getInitialResendNanos() : longestNanos * 3 / 2;
+    timeoutNanos = Math.max(timeoutNanos, limits.getMinResendNanos());
+    long doubledNanos = timeoutNanos << Math.min(request.timeoutCount, MAX_DOUBLINGS);
+    // Only a measured queue extends the limit, and even then a call has time for one resend.
+    long limitNanos =
+        Math.max(
+            limits.getMaxResendNanos(), Math.min(timeoutNanos, PromiseLimits.COMMIT_NANOS / 2));
+    return request.timeoutStartNanos + Math.min(doubledNanos, limitNanos);
   }
 
   private void setDueTime(Request request, long dueNanos) {
@@ -290,6 +319,10 @@ public final class RetryScheduler implements ClusterView.Listener {
     failingCount = 0;
     for (Request request = first; request != null; request = request.next) {
       failingCount += request.failureCount > 0 ? 1 : 0;
+      if (request.dueNanos <= nowNanos && !request.isBackingOff) {
+        // In a growing queue, responses have become slower since the request was sent.
+        request.dueNanos = computeTimeoutEndNanos(request);
+      }
       if (request.dueNanos > nowNanos) {
         nextDueNanos = Math.min(nextDueNanos, request.dueNanos);
       }

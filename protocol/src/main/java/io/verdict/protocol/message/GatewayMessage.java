@@ -16,6 +16,10 @@ public sealed interface GatewayMessage extends Message {
   @Tag(1)
   record AttachProducer(long metadataVersion) implements GatewayMessage {}
 
+  /** Precedes the close of a connection by a producer that continues through another gateway. */
+  @Tag(15)
+  record DetachProducer() implements GatewayMessage {}
+
   /** Asks for a {@link GatewayStatus}. {@code requestNanos} is the sender's monotonic time. */
   @Tag(2)
   record ProbeGateway(long requestNanos) implements GatewayMessage {}
@@ -24,9 +28,11 @@ public sealed interface GatewayMessage extends Message {
    * Answers {@link ProbeGateway}, and is repeated when a shard has a new leader.
    *
    * @param requestNanos that of the latest probe that preceded this message
+   * @param clientId names this connection in a {@link ReturnAddress}
    */
   @Tag(3)
-  record GatewayStatus(long requestNanos, List<ShardEvidence> shards) implements GatewayMessage {}
+  record GatewayStatus(long requestNanos, long clientId, List<ShardEvidence> shards)
+      implements GatewayMessage {}
 
   /**
    * What a gateway knows about a shard whose leader has answered it.
@@ -72,14 +78,18 @@ public sealed interface GatewayMessage extends Message {
 
   /** Tells a leader that a producer's connection to the gateway has closed. */
   @Tag(11)
-  record ClientClosed(long clientId) implements GatewayMessage, NodeOnly {}
+  record ClientClosed(long clientId, boolean hasMoved) implements GatewayMessage, NodeOnly {}
 
   /**
    * One of a transaction's last writes. A refusal goes to the producer as usual, but the
    * acknowledgement goes to the shard, as a {@link WriteVote}.
    */
   @Tag(12)
-  record VotingWrite(BrokerMessage.Write write, CommitPart part) implements GatewayMessage {}
+  record VotingWrite(BrokerMessage.Write write, CommitPart part, ReturnAddress returnAddress)
+      implements GatewayMessage {}
+
+  /** Where a shard sends its answer. Only the producer knows its {@code clientId}. */
+  record ReturnAddress(int gatewayId, int loopIndex, long clientId) {}
 
   /**
    * One of the {@code count} conditions of a commit request.
@@ -109,9 +119,9 @@ public sealed interface GatewayMessage extends Message {
       TransactionId transactionId,
       CommitPart part,
       long baseOffset,
-      int gatewayId,
-      int gatewayLoopIndex,
-      ClientIdentity client)
+      ReturnAddress returnAddress,
+      String principal,
+      int wireVersion)
       implements GatewayMessage, NodeOnly {}
 
   /**

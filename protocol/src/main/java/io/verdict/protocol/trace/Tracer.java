@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.TraceMessage;
@@ -71,6 +72,10 @@ public final class Tracer {
     }
     if (message instanceof Forward forward) {
       recordForward(Stage.WRITE_SENT, forward);
+    } else if (message instanceof VotingWrite voting) {
+      recordSend(voting.write());
+    } else if (message instanceof Write write) {
+      recordStage(Stage.WRITE_SENT, write.transactionId(), write.groupId());
     } else if (message instanceof WriteVote vote) {
       recordStage(Stage.VOTE_SENT, vote.transactionId(), vote.part().index());
     } else if (message instanceof PushOutcome push) {

@@ -4,6 +4,7 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.transaction.TransactionId;
@@ -18,7 +19,8 @@ public record WritePrefix(byte family, byte tag, int groupId, TransactionId tran
       new Write(0, new TransactionId(0, 0, 0, 0), 0, 0, 0, new byte[0]);
   private static final byte[] ENCODED_WRITE = MessageCodec.INSTANCE.encode(SAMPLE);
   private static final byte[] ENCODED_VOTING_WRITE =
-      MessageCodec.INSTANCE.encode(new VotingWrite(SAMPLE, new CommitPart(0, 1, new byte[0])));
+      MessageCodec.INSTANCE.encode(
+          new VotingWrite(SAMPLE, new CommitPart(0, 1, new byte[0]), new ReturnAddress(0, 0, 0)));
 
   /** Returns null unless {@code message} is a write. */
   static @Nullable WritePrefix decodeWrite(byte[] message) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.message.TraceMessage.Stage;
@@ -40,7 +41,8 @@ class TracerTest {
   void findsTheTransactionOfAForwardedWrite() {
     Write write = new Write(300, new TransactionId(1L << 60, 2, 3, 4), 5, 5, 6, new byte[100]);
     byte[] encoded =
-        MessageCodec.INSTANCE.encode(new VotingWrite(write, new CommitPart(0, 1, new byte[9])));
+        MessageCodec.INSTANCE.encode(
+            new VotingWrite(write, new CommitPart(0, 1, new byte[9]), new ReturnAddress(0, 0, 0)));
 
     assertThat(WritePrefix.decodeWrite(encoded).transactionId()).isEqualTo(write.transactionId());
     assertThat(WritePrefix.decodeWrite(MessageCodec.INSTANCE.encode(write)).groupId())

@@ -3,18 +3,17 @@ package io.verdict.server.broker;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.gateway.RemoteClient;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.PacedSender;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class VoteSender implements ClusterView.Listener {
   private static final int MAX_RETAINED_VOTES = 100_000;
 
-  private record SentVote(int groupId, WriteVote vote) {}
+  private record SentVote(int groupId, WriteVote vote, long tick) {}
 
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> getPartition;
@@ -39,6 +38,8 @@ final class VoteSender implements ClusterView.Listener {
 
   /** Kept until they are decided, so that a shard's new leader need not wait for producers. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
+
+  private long tickCount;
 
   VoteSender(LoopContext context, IntFunction<@Nullable Partition> getPartition) {
     this.context = context;
@@ -53,7 +54,14 @@ final class VoteSender implements ClusterView.Listener {
     dispatcher.register(
         VotingWrite.class,
         (connection, request) ->
-            dispatcher.onMessage(redirectAcknowledgement(connection, request), request.write()));
+            dispatcher.onMessage(
+                new VotingConnection(
+                    this,
+                    connection,
+                    request.write().transactionId(),
+                    request.part(),
+                    request.returnAddress()),
+                request.write()));
     // A producer of wire version 1 then sends its commit request to the shard itself.
     dispatcher.register(
         RelayCommit.class,
@@ -71,7 +79,6 @@ final class VoteSender implements ClusterView.Listener {
   @Override
   public void onRouteChange(int groupId) {
     if (!GroupIds.isPartition(groupId)) {
-      removeDecidedVotes();
       for (SentVote sent : sentVotes) {
         if (getShardGroupId(sent.vote()) == groupId) {
           sendVote(sent.vote());
@@ -80,20 +87,12 @@ final class VoteSender implements ClusterView.Listener {
     }
   }
 
-  /** A shard cannot answer a producer without a gateway, so that one gets the acknowledgement. */
-  private Connection redirectAcknowledgement(Connection connection, VotingWrite request) {
-    Write write = request.write();
-    return connection instanceof RemoteClient producer
-        ? new VotingConnection(this, producer, write.transactionId(), request.part())
-        : connection;
-  }
-
   private void castVote(int groupId, WriteVote vote) {
     sendVote(vote);
     if (sentVotes.size() == MAX_RETAINED_VOTES) {
       sentVotes.removeFirst();
     }
-    sentVotes.add(new SentVote(groupId, vote));
+    sentVotes.add(new SentVote(groupId, vote, tickCount));
   }
 
   private void sendVote(WriteVote vote) {
@@ -105,8 +104,13 @@ final class VoteSender implements ClusterView.Listener {
     }
   }
 
+  /**
+   * A decided vote stays for one more tick: a producer whose answer was lost may resend its write
+   * before this node has heard of the shard's new leader.
+   */
   private void removeDecidedVotes() {
-    sentVotes.removeIf(sent -> !isUndecided(sent));
+    sentVotes.removeIf(sent -> sent.tick() < tickCount && !isUndecided(sent));
+    tickCount++;
   }
 
   private boolean isUndecided(SentVote sent) {
@@ -131,13 +135,25 @@ final class VoteSender implements ClusterView.Listener {
 
   /** The connection of one voting write. It turns an acknowledgement into a vote. */
   record VotingConnection(
-      VoteSender votes, RemoteClient producer, TransactionId transactionId, CommitPart part)
+      VoteSender votes,
+      Connection producer,
+      TransactionId transactionId,
+      CommitPart part,
+      ReturnAddress returnAddress)
       implements Connection {
     @Override
     public void send(Message message) {
       if (message instanceof WriteResponse response && response.error() == ErrorCode.NONE) {
+        Peer peer = producer.getPeer();
         votes.castVote(
-            response.groupId(), producer.createVote(transactionId, part, response.baseOffset()));
+            response.groupId(),
+            new WriteVote(
+                transactionId,
+                part,
+                response.baseOffset(),
+                returnAddress,
+                peer.principal(),
+                peer.wireVersion()));
       } else {
         producer.send(message);
       }

@@ -3,13 +3,14 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.timing.ClientTiming;
+import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.gateway.Gateway;
 import io.verdict.server.gateway.RemoteClient;
@@ -28,7 +29,6 @@ final class VoteCollector {
   private final LoopContext context;
   private final BrokerLinks brokers;
   private final int maxTallyCount;
-  private final long lifetimeNanos;
 
   /** Oldest first. */
   private final Map<TallyKey, Tally> tallies = new LinkedHashMap<>();
@@ -37,18 +37,17 @@ final class VoteCollector {
     this.context = context;
     this.brokers = brokers;
     this.maxTallyCount = maxTallyCount;
-    // By then the producer has resent every write.
-    lifetimeNanos = new ClientTiming(context.cluster().getTiming()).getMaxResendNanos();
   }
 
   void registerHandlers() {
     context.dispatcher().register(WriteVote.class, this::countVote);
-    context.loop().scheduleRepeating(lifetimeNanos, this::expireTallies);
+    // Under overload, the votes of one transaction can be seconds apart.
+    context.loop().scheduleRepeating(PromiseLimits.COMMIT_NANOS / 2, this::expireTallies);
   }
 
   private void countVote(Connection partitionLeader, WriteVote vote) {
     brokers.recordRelay(partitionLeader);
-    TallyKey key = new TallyKey(vote.transactionId(), vote.client().clientId());
+    TallyKey key = new TallyKey(vote.transactionId(), vote.returnAddress().clientId());
     Tally tally = tallies.get(key);
     if (tally == null) {
       if (tallies.size() >= maxTallyCount) {
@@ -85,7 +84,7 @@ final class VoteCollector {
 
     Tally(WriteVote firstVote) {
       this.firstVote = firstVote;
-      peer = RemoteClient.createPeer(firstVote.client());
+      peer = RemoteClient.createPeer(firstVote.principal(), firstVote.wireVersion());
       baseOffsets = new long[firstVote.part().count()];
       commitRequest = firstVote.part().commitRequest();
     }
@@ -116,10 +115,11 @@ final class VoteCollector {
     private void sendToGateway(Message message) {
       byte[] encoded = MessageCodec.INSTANCE.encode(message);
       if (encoded.length <= Gateway.MAX_NESTED_BYTES) {
+        ReturnAddress address = firstVote.returnAddress();
         brokers.sendToLoop(
-            firstVote.gatewayId(),
-            firstVote.gatewayLoopIndex(),
-            new ClientResponse(firstVote.client().clientId(), encoded));
+            address.gatewayId(),
+            address.loopIndex(),
+            new ClientResponse(address.clientId(), encoded));
       }
     }
 

@@ -12,6 +12,7 @@ import io.verdict.protocol.message.GatewayMessage.ClientClosed;
 import io.verdict.protocol.message.GatewayMessage.ClientIdentity;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
+import io.verdict.protocol.message.GatewayMessage.DetachProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
@@ -88,7 +89,10 @@ public final class Gateway implements ClusterView.Listener {
     dispatcher.register(ForwardToLeaders.class, gateway::forwardToLeaders);
     dispatcher.register(
         ClientResponse.class, (leader, response) -> gateway.relayResponse(response));
-    dispatcher.addCloseListener((connection, reason) -> gateway.removeConnection(connection));
+    dispatcher.addCloseListener(
+        (connection, reason) -> gateway.removeConnection(connection, false));
+    dispatcher.register(
+        DetachProducer.class, (connection, request) -> gateway.removeConnection(connection, true));
     cluster.addListener(gateway);
     long intervalNanos = new ClientTiming(cluster.getTiming()).getEvidencePollNanos();
     context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
@@ -129,14 +133,14 @@ public final class Gateway implements ClusterView.Listener {
     feed.addSubscriber(connection, request.metadataVersion());
   }
 
-  private void removeConnection(Connection connection) {
+  private void removeConnection(Connection connection, boolean hasMoved) {
     queues.removeLeader(connection);
     Producer producer = producers.remove(connection);
     if (producer != null) {
       producersByClientId.remove(producer.identity.clientId());
       feed.removeSubscriber(connection);
       if (producer.hasForwarded) {
-        queues.sendToAllLeaders(new ClientClosed(producer.identity.clientId()));
+        queues.sendToAllLeaders(new ClientClosed(producer.identity.clientId(), hasMoved));
       }
     }
   }
@@ -198,7 +202,9 @@ public final class Gateway implements ClusterView.Listener {
     Producer producer = producers.get(connection);
     if (producer != null) {
       producer.probeNanos = probe.requestNanos();
-      connection.send(new GatewayStatus(probe.requestNanos(), cluster.getShardEvidence()));
+      connection.send(
+          new GatewayStatus(
+              probe.requestNanos(), producer.identity.clientId(), cluster.getShardEvidence()));
     }
   }
 
@@ -209,7 +215,8 @@ public final class Gateway implements ClusterView.Listener {
     List<ShardEvidence> evidence = cluster.getShardEvidence();
     for (Producer producer : producers.values()) {
       if (hasElection) {
-        producer.connection.send(new GatewayStatus(producer.probeNanos, evidence));
+        producer.connection.send(
+            new GatewayStatus(producer.probeNanos, producer.identity.clientId(), evidence));
       }
       if (producer.hasForwarded) {
         producer.connection.send(announcement);

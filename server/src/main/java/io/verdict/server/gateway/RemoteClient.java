@@ -1,21 +1,16 @@
 package io.verdict.server.gateway;
 
-import static java.util.Objects.requireNonNull;
-
 import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.GatewayMessage.ClientIdentity;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
-import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
-import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.transaction.TransactionId;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's end of the path to one producer, through that producer's gateway. */
@@ -32,12 +27,12 @@ public final class RemoteClient implements Connection {
   RemoteClient(Connection gateway, ClientIdentity identity) {
     this.gateway = gateway;
     this.identity = identity;
-    peer = createPeer(identity);
+    peer = createPeer(identity.principal(), identity.wireVersion());
   }
 
   /** A producer must not acquire the permissions of the nodes that carry its request. */
-  public static Peer createPeer(ClientIdentity identity) {
-    return new Peer(null, identity.principal(), 0, 1, identity.wireVersion());
+  public static Peer createPeer(String principal, int wireVersion) {
+    return new Peer(null, principal, 0, 1, wireVersion);
   }
 
   /**
@@ -57,20 +52,12 @@ public final class RemoteClient implements Connection {
     }
   }
 
-  /** Returns a vote with which the shard can answer this producer. */
-  public WriteVote createVote(TransactionId transactionId, CommitPart part, long baseOffset) {
-    Peer gatewayPeer = gateway.getPeer();
-    int gatewayId = requireNonNull(gatewayPeer.node()).nodeId();
-    return new WriteVote(
-        transactionId, part, baseOffset, gatewayId, gatewayPeer.loopIndex(), identity);
+  void markDisconnected() {
+    isDisconnected = true;
   }
 
   void recordRequest() {
     lastReceiveNanos = gateway.getLastReceiveNanos();
-  }
-
-  void markDisconnected() {
-    isDisconnected = true;
   }
 
   @Override
@@ -82,7 +69,7 @@ public final class RemoteClient implements Connection {
     }
   }
 
-  /** Stays true when only the gateway fails, because the producer then moves to another one. */
+  /** Stays true when the gateway fails or the producer moves to another one. */
   @Override
   public boolean isOpen() {
     return !isDisconnected;

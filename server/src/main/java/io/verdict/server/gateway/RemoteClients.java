@@ -52,7 +52,10 @@ final class RemoteClients {
     Long2ObjectHashMap<RemoteClient> clients = clientsByGateway.get(gateway);
     RemoteClient client = clients == null ? null : clients.remove(closed.clientId());
     if (client != null) {
-      client.markDisconnected();
+      if (!closed.hasMoved()) {
+        client.markDisconnected();
+      }
+
       dispatcher.onClose(client, CloseReason.LOST, "The producer has left its gateway");
     }
   }

@@ -62,6 +62,7 @@ import io.verdict.protocol.message.FaultMessage.FaultStatus;
 import io.verdict.protocol.message.FaultMessage.GetFaults;
 import io.verdict.protocol.message.FaultMessage.InjectFault;
 import io.verdict.protocol.message.GatewayMessage.AttachProducer;
+import io.verdict.protocol.message.GatewayMessage.DetachProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
@@ -111,7 +112,8 @@ public final class MessageGuard {
         CloseProducer.class,
         AbortTransaction.class,
         GetTransactionStatus.class);
-    allowAuthenticated(AttachProducer.class, ProbeGateway.class, ProbeLeader.class);
+    allowAuthenticated(
+        AttachProducer.class, DetachProducer.class, ProbeGateway.class, ProbeLeader.class);
     // The receiver of the nested request authorizes it.
     allowAuthenticated(Forward.class, ForwardToLeaders.class, VotingWrite.class, RelayCommit.class);
     // The group coordinator checks the group, each topic and the producer epoch.

@@ -38,6 +38,10 @@ final class SimulatedProducer {
     this.timeoutMillis = timeoutMillis;
     process = context.simulator.startProcess("producer" + number, 1);
     config.put("transaction.timeout.ms", timeoutMillis);
+    if (number % 2 == 0) {
+      // As on a large cluster, its writes pass through the gateway.
+      config.put("max.leader.connections", 0);
+    }
     if (transactionalId >= 0) {
       config.put("transactional.id", "instance-" + transactionalId);
     }

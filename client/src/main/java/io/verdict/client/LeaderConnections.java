@@ -1,0 +1,143 @@
+package io.verdict.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Direct connections to partition leaders, which save a busy producer's writes one hop, and the
+ * gateway its packets. They are optional: a write without one goes through the gateway at once.
+ * Confined to the event loop.
+ */
+final class LeaderConnections {
+  /** A short-lived producer would spend more on handshakes than it saves. */
+  private static final int MIN_WRITE_COUNT = 32;
+
+  private final EventLoop loop;
+  private final GatewayClient view;
+  private final long maxConnectionCount;
+  private final Consumer<Connection> onConnectionLost;
+
+  /** By node id and loop index. */
+  private final Long2ObjectHashMap<Link> links = new Long2ObjectHashMap<>();
+
+  private final Int2IntHashMap loopCountsByNodeId = new Int2IntHashMap(0);
+  private long writeCount;
+
+  LeaderConnections(
+      EventLoop loop,
+      GatewayClient view,
+      long maxConnectionCount,
+      Consumer<Connection> onConnectionLost) {
+    this.loop = loop;
+    this.view = view;
+    this.maxConnectionCount = maxConnectionCount;
+    this.onConnectionLost = onConnectionLost;
+  }
+
+  /** Returns a working connection to a partition's leader, or null after starting to open one. */
+  @Nullable Connection findConnection(int groupId) {
+    ClusterMetadata metadata = view.getMetadata();
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    if (++writeCount <= MIN_WRITE_COUNT
+        || partition == null
+        || (long) metadata.getBrokers().size() * view.getLoopCount() > maxConnectionCount) {
+      return null;
+    }
+    int nodeId = partition.leaderId();
+    int loopIndex = GroupIds.getLoopIndex(groupId, Math.max(1, loopCountsByNodeId.get(nodeId)));
+    long key = (long) nodeId << Integer.SIZE | loopIndex;
+    Link link = links.get(key);
+    if (link != null && (link.isUsable || loop.getActiveNanos() < link.expiryNanos)) {
+      return link.isUsable ? link.connection : null;
+    }
+    if (link != null) {
+      link.connection.close();
+    }
+    BrokerMetadata broker = metadata.getBroker(nodeId);
+    if (broker != null && broker.alive()) {
+      links.put(key, new Link(broker, loopIndex));
+    }
+    return null;
+  }
+
+  /** Stops using a connection on which a write has timed out, until it answers a ping. */
+  void suspendConnection(Connection connection) {
+    for (Link link : links.values()) {
+      if (link.isUsable && link.connection.equals(connection)) {
+        link.suspendLink();
+        connection.send(new Ping());
+      }
+    }
+  }
+
+  void close() {
+    links.values().forEach(link -> link.connection.close());
+    links.clear();
+  }
+
+  private final class Link implements ConnectionHandler {
+    final Connection connection;
+    boolean isUsable;
+
+    /** The active time from which a new connection replaces this one. */
+    long expiryNanos;
+
+    private final int nodeId;
+
+    Link(BrokerMetadata broker, int loopIndex) {
+      nodeId = broker.nodeId();
+      connection = loop.connect(broker.address(), loopIndex, this);
+      suspendLink();
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      NodeIdentity identity = opened.getPeer().node();
+      if (identity != null
+          && identity.nodeId() == nodeId
+          && identity.clusterId().equals(requireNonNull(view.getDescription()).clusterId())) {
+        loopCountsByNodeId.put(nodeId, opened.getPeer().loopCount());
+        resumeLink();
+      } else {
+        opened.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      resumeLink();
+      view.receiveMessage(message, false);
+    }
+
+    @Override
+    public void onClose(Connection closed, CloseReason reason, String detail) {
+      suspendLink();
+      onConnectionLost.accept(closed);
+    }
+
+    void suspendLink() {
+      isUsable = false;
+      expiryNanos = loop.getActiveNanos() + view.getTiming().getConnectionTimeoutNanos();
+    }
+
+    private void resumeLink() {
+      isUsable = true;
+      expiryNanos = Long.MAX_VALUE;
+    }
+  }
+}
