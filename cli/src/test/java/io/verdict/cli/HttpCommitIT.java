@@ -99,7 +99,11 @@ class HttpCommitIT {
     Reply aborted = broker.commitRecord("cancelled", ORDER);
     assertThat(aborted.statusCode()).isEqualTo(409);
     assertThat(aborted.getField("outcome")).isEqualTo("ABORTED");
-    assertUnknown(broker.commitRecord("no-topic", "'topic': 'absent', 'value': null"), "REJECTED");
+    for (String target : List.of("'topic': 'absent'", "'topic': 'orders', 'partition': 2")) {
+      Reply rejected = broker.commitRecord("no-partition", target + ", 'value': null");
+      assertUnknown(rejected, "REJECTED");
+      assertThat(rejected.getField("handle")).as("the shared producer's handle").isEmpty();
+    }
 
     cluster.processes().getNode(1).killProcess();
     await()

@@ -27,11 +27,13 @@ final class CommitApi {
   private static final long COMMIT_TIMEOUT_MILLIS = 7_500;
 
   private final AccessControl access;
+  private final PartitionChecker partitions;
   private final Map<String, String> producerProperties;
   private @Nullable CompletableFuture<VerdictProducer<byte[], byte[]>> producer;
 
-  CommitApi(AccessControl access, Map<String, String> clientProperties) {
+  CommitApi(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
     this.access = access;
+    partitions = new PartitionChecker(node);
     producerProperties = new HashMap<>(clientProperties);
     producerProperties.put("client.id", "http-producer");
     producerProperties.put("commit.timeout.ms", Long.toString(COMMIT_TIMEOUT_MILLIS));
@@ -50,6 +52,11 @@ final class CommitApi {
             request.executor());
     return authorized
         .thenCompose(unused -> getProducer())
+        .thenCompose(
+            openProducer ->
+                partitions
+                    .checkPartitions(authorized.join().records())
+                    .thenApply(unused -> openProducer))
         .orTimeout(ADMISSION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionallyCompose(
             failure ->

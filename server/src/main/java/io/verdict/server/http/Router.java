@@ -36,7 +36,7 @@ final class Router {
 
   Router(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
     Supplier<VerdictAdmin> admin = Suppliers.memoize(() -> VerdictAdmin.open(clientProperties));
-    commits = new CommitApi(access, clientProperties);
+    commits = new CommitApi(node, access, clientProperties);
     this.node = node;
     this.access = access;
     outcomes = new OutcomeApi(node, access, admin);

@@ -1,0 +1,65 @@
+package io.verdict.server.http;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.verdict.protocol.metadata.TopicMetadata;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rejects records for partitions that do not exist. The shared producer would wait for their
+ * metadata, and to keep its order would make every other requester wait too.
+ */
+final class PartitionChecker {
+  private final ObservedNode node;
+
+  /** Saves most requests a task on the event loop. */
+  private final Cache<String, Integer> partitionCounts =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMillis(200)).build();
+
+  PartitionChecker(ObservedNode node) {
+    this.node = node;
+  }
+
+  CompletableFuture<Void> checkPartitions(List<ProducerRecord<byte[], byte[]>> records) {
+    if (records.stream()
+        .allMatch(record -> hasPartition(record, partitionCounts.getIfPresent(record.topic())))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return node.queryFirstLoop(
+            loop ->
+                records.stream()
+                    .filter(
+                        record -> !hasPartition(record, readPartitionCount(loop, record.topic())))
+                    .findFirst())
+        .thenAccept(
+            missing ->
+                missing.ifPresent(
+                    record -> {
+                      throw new HttpError(
+                          404,
+                          "REJECTED",
+                          "Topic '%s' does not exist, or lacks the record's partition"
+                              .formatted(record.topic()));
+                    }));
+  }
+
+  private int readPartitionCount(ObservedNode.Loop loop, String topicName) {
+    TopicMetadata topic = loop.context().cluster().getMetadata().getTopic(topicName);
+    if (topic == null) {
+      return 0;
+    }
+    partitionCounts.put(topicName, topic.groupIds().length);
+    return topic.groupIds().length;
+  }
+
+  private static boolean hasPartition(
+      ProducerRecord<?, ?> record, @Nullable Integer partitionCount) {
+    return partitionCount != null
+        && Objects.requireNonNullElse(record.partition(), 0) < partitionCount;
+  }
+}
