@@ -55,6 +55,7 @@ final class KafkaProtocolClient {
   private final Map<String, Integer> coordinatorIdsByKey = new HashMap<>();
   private final List<Integer> listedBrokerIds = new ArrayList<>();
   private boolean isRefreshing;
+  private int lastFailedNodeId = NO_NODE;
 
   KafkaProtocolClient(RunContext context, SimulatedCluster cluster, String host, boolean isJava) {
     this.context = context;
@@ -75,10 +76,17 @@ final class KafkaProtocolClient {
     runAfter(RETRY_BACKOFF, task);
   }
 
+  /** Like the Java client, this prefers any other broker to the one that has just failed. */
   int drawBrokerId() {
-    return listedBrokerIds.isEmpty()
-        ? context.drawElement(cluster.brokers).getNodeId()
-        : context.drawElement(listedBrokerIds);
+    List<Integer> candidateIds =
+        new ArrayList<>(
+            listedBrokerIds.isEmpty()
+                ? cluster.brokers.stream().map(SimulatedNode::getNodeId).toList()
+                : listedBrokerIds);
+    if (candidateIds.size() > 1) {
+      candidateIds.remove((Integer) lastFailedNodeId);
+    }
+    return context.drawElement(candidateIds);
   }
 
   /** Returns {@link #NO_NODE}, and refreshes the metadata, if the leader is unknown. */
@@ -107,10 +115,14 @@ final class KafkaProtocolClient {
     }
     connection.sendRequest(
         request,
-        response ->
-            callback.onResponse(
-                response == null ? Errors.NETWORK_EXCEPTION : KafkaRequests.getError(response),
-                response));
+        response -> {
+          if (response == null) {
+            lastFailedNodeId = nodeId;
+          }
+          callback.onResponse(
+              response == null ? Errors.NETWORK_EXCEPTION : KafkaRequests.getError(response),
+              response);
+        });
   }
 
   void sendToLeader(TopicPartition partition, ApiMessage request, Callback callback) {
