@@ -50,7 +50,8 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--driver",
-      description = "native (default), kafka_producer (on Verdict) or apache_kafka.")
+      description =
+          "native (default), kafka_producer or kafka_interface (on Verdict), or apache_kafka.")
   DriverType driverType = DriverType.NATIVE;
 
   @Option(

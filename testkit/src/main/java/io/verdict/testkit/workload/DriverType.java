@@ -7,7 +7,9 @@ public enum DriverType {
   /** Stock Kafka producers on a Verdict cluster. */
   KAFKA_PRODUCER,
   /** Stock Kafka producers on an Apache Kafka cluster. */
-  APACHE_KAFKA;
+  APACHE_KAFKA,
+  /** Verdict's implementation of Kafka's producer interface, on a Verdict cluster. */
+  KAFKA_INTERFACE;
 
   void checkWorkload(Workload workload) {
     Workload.require(

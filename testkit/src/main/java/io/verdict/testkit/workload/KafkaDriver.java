@@ -1,5 +1,6 @@
 package io.verdict.testkit.workload;
 
+import io.verdict.client.kafka.VerdictKafkaProducer;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.testkit.history.Event.Answer;
@@ -25,8 +26,9 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
-/** Drives stock Kafka producers. Their calls block, so each producer has a thread. */
+/** Drives Kafka's producer interface. Its calls block, so each producer has a thread. */
 final class KafkaDriver implements Driver {
+  private final DriverType driverType;
   private final Workload workload;
   private final String bootstrapServers;
   private final EventLoop loop;
@@ -34,7 +36,8 @@ final class KafkaDriver implements Driver {
   /** The latest instance of each transactional id, the only one that may initialize again. */
   private final Map<String, SerialProducer> latestInstances = new HashMap<>();
 
-  KafkaDriver(Workload workload, String bootstrapServers, EventLoop loop) {
+  KafkaDriver(DriverType driverType, Workload workload, String bootstrapServers, EventLoop loop) {
+    this.driverType = driverType;
     this.workload = workload;
     this.bootstrapServers = bootstrapServers;
     this.loop = loop;
@@ -83,7 +86,7 @@ final class KafkaDriver implements Driver {
     private volatile boolean isReplaced;
 
     /** Confined to {@link #thread}; null after an error, when its state is unknown. */
-    private @Nullable KafkaProducer<byte[], byte[]> client;
+    private org.apache.kafka.clients.producer.@Nullable Producer<byte[], byte[]> client;
 
     SerialProducer(Map<String, Object> config) {
       this.config = config;
@@ -108,12 +111,16 @@ final class KafkaDriver implements Driver {
       }
     }
 
-    KafkaProducer<byte[], byte[]> getClient() {
+    org.apache.kafka.clients.producer.Producer<byte[], byte[]> getClient() {
       if (client == null) {
         if (isReplaced) {
           throw new KafkaException("The producer has been replaced");
         }
-        client = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+        ByteArraySerializer serializer = new ByteArraySerializer();
+        client =
+            driverType == DriverType.KAFKA_INTERFACE
+                ? new VerdictKafkaProducer<>(config, serializer, serializer)
+                : new KafkaProducer<>(config, serializer, serializer);
         client.initTransactions();
       }
       return client;
@@ -152,7 +159,7 @@ final class KafkaDriver implements Driver {
     private final SerialProducer producer;
     private final List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     private final List<Future<RecordMetadata>> acknowledgements = new ArrayList<>();
-    private @Nullable KafkaProducer<byte[], byte[]> client;
+    private org.apache.kafka.clients.producer.@Nullable Producer<byte[], byte[]> client;
     private boolean isCommitRequested;
 
     SerialTransaction(SerialProducer producer) {
@@ -178,7 +185,8 @@ final class KafkaDriver implements Driver {
       return producer
           .submitCall(
               () -> {
-                KafkaProducer<byte[], byte[]> sender = sendBufferedRecords();
+                org.apache.kafka.clients.producer.Producer<byte[], byte[]> sender =
+                    sendBufferedRecords();
                 isCommitRequested = true;
                 sender.commitTransaction();
                 return new Reply(
@@ -208,7 +216,7 @@ final class KafkaDriver implements Driver {
           .thenApply(reason -> new Reply(Result.ABORTED, null, reason));
     }
 
-    private KafkaProducer<byte[], byte[]> sendBufferedRecords() {
+    private org.apache.kafka.clients.producer.Producer<byte[], byte[]> sendBufferedRecords() {
       if (client == null) {
         client = producer.getClient();
         client.beginTransaction();

@@ -99,7 +99,7 @@ final class LoadRunner {
         driverType == DriverType.NATIVE
             ? new NativeDriver(
                 workload, bootstrapServers, loop, createImpairedLoops(loop, generatorIndex))
-            : new KafkaDriver(workload, bootstrapServers, loop);
+            : new KafkaDriver(driverType, workload, bootstrapServers, loop);
     if (!workload.producers().httpServers().isEmpty()) {
       Workload.require(
           workload.checkouts().isKeyed(), "producer.http.servers needs idempotency.keys = true");
