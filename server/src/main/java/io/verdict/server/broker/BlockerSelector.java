@@ -65,13 +65,15 @@ final class BlockerSelector {
   }
 
   /**
-   * Only the leader that gave a transaction its offsets may take them away. A deposed one serves a
-   * transaction as soon as it learns of the commit, and would not know of its successor's deferral.
+   * A deposed leader serves a transaction as soon as it learns of the commit, and would not know of
+   * its successor's deferral. So a successor needs the permission of the leader that assigned the
+   * offsets.
    */
   private boolean isMovable(PartitionTransaction transaction) {
     TransactionId id = transaction.id;
     return transaction.isNative
-        && transaction.placementEpoch == leader.getLeaderEpoch()
+        && (transaction.placementEpoch == leader.getLeaderEpoch()
+            || transaction.isDeferrableBySuccessors)
         && context.producers().canLocateWrites(new ProducerEpoch(id.producerId(), id.epoch()))
         && context.cluster().hasQuorum(GroupIds.getShardGroupId(id.shard()));
   }

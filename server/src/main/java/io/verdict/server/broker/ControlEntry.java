@@ -21,6 +21,8 @@ sealed interface ControlEntry {
 
   /**
    * Updates a long transaction's timeout, for replicas that apply its first write late or restart.
+   * From the leader that assigned a native transaction's offsets, it also allows later leaders to
+   * defer it.
    */
   @Tag(2)
   record RemainingTimeout(TransactionId transactionId, int timeoutMillis) implements ControlEntry {}

@@ -250,21 +250,13 @@ public final class Partition {
    * active leader knows every entry that defers it.
    */
   private boolean postponeCommit(TransactionId transactionId) {
-    PartitionLeader activeLeader = getLeader();
-    if (activeLeader != null && !activeLeader.deferrals.isHolding()) {
-      return false;
-    }
     PartitionTransaction transaction = state.findTransaction(transactionId);
-    if (transaction == null
-        || !transaction.isNative
-        || (activeLeader != null && !activeLeader.deferrals.isMoving(transaction))) {
+    if (transaction == null || !transaction.isNative || !transaction.isOpen()) {
       return false;
     }
     transaction.isCommitKnown = true;
-    if (activeLeader != null) {
-      activeLeader.deferrals.scheduleAdvance();
-    }
-    return true;
+    PartitionLeader activeLeader = getLeader();
+    return activeLeader == null || activeLeader.deferrals.postponeCommit(transaction);
   }
 
   void notifyChange() {
@@ -317,8 +309,8 @@ public final class Partition {
     }
   }
 
-  private void applyControlEntry(ControlEntry entry) {
-    state.applyControlEntry(entry, context.loop().getMonotonicNanos());
+  private void applyControlEntry(long term, ControlEntry entry) {
+    state.applyControlEntry(entry, term, context.loop().getMonotonicNanos());
     if (entry instanceof ControlEntry.DropProducers) {
       producerDropCount++;
       minCheckId = context.producers().getNextCheckId();
@@ -337,7 +329,7 @@ public final class Partition {
     @Override
     public void applyEntry(long index, long term, byte[] payload) {
       if (ControlEntry.isControlEntry(payload)) {
-        applyControlEntry(ControlEntry.decodeEntry(payload));
+        applyControlEntry(term, ControlEntry.decodeEntry(payload));
       } else {
         applyWrite(index, term, new WriteEntry(payload));
       }

@@ -1,6 +1,5 @@
 package io.verdict.server.broker;
 
-
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
@@ -40,6 +39,9 @@ final class PartitionDeferrals {
 
   /** The highest offset at which a committed batch is known to begin. */
   private long lastCommittedOffset;
+
+  /** The latest blocker that could not be deferred. */
+  private @Nullable Blocker immovableBlocker;
 
   private long nextProposalNanos = Long.MIN_VALUE;
   private boolean isAdvanceScheduled;
@@ -104,6 +106,28 @@ final class PartitionDeferrals {
     scheduleAdvance();
   }
 
+  /** Returns true if the committed transaction's offsets may still change, and reports it later. */
+  boolean postponeCommit(PartitionTransaction transaction) {
+    if (isMoving(transaction)) {
+      scheduleAdvance();
+      return true;
+    }
+    if (!transaction.needsLeadershipCheck) {
+      return false;
+    }
+    // A successor that begins after this check finds the commit, and cannot defer the transaction.
+    partition
+        .getReplica()
+        .confirmLeadership(
+            isConfirmed -> {
+              if (isConfirmed && leader.isActive()) {
+                transaction.needsLeadershipCheck = false;
+                recordOutcome(transaction.id, /* committed= */ true);
+              }
+            });
+    return true;
+  }
+
   /** Notes a batch that readers could have now, if no open transaction preceded it. */
   void recordCommittedBatch(long baseOffset) {
     lastCommittedOffset = Math.max(lastCommittedOffset, baseOffset);
@@ -137,6 +161,7 @@ final class PartitionDeferrals {
       selector
           .selectBlockers(lastCommittedOffset, deferralsByProducer)
           .forEach(transactions -> transactions.forEach(this::addBlocker));
+      readOutcomeOfImmovableBlocker();
     }
     votes.sendDueVotes();
     scheduleAdvance();
@@ -150,6 +175,25 @@ final class PartitionDeferrals {
     while (!heldRequests.isEmpty()) {
       completeRequest(heldRequests.removeFirst(), error);
     }
+  }
+
+  /** Its push may be lost, or its commit be on a majority that has no leader. */
+  private void readOutcomeOfImmovableBlocker() {
+    PartitionTransaction first = state.getOpenTransactions().iterator().next();
+    long nowNanos = context.loop().getMonotonicNanos();
+    long ageNanos = nowNanos - first.placementNanos;
+    if (!first.isNative
+        || ageNanos < scheduler.getDelayNanos()
+        || deferralsByProducer.containsKey(first.id.producerId())) {
+      return;
+    }
+    if (immovableBlocker == null || !immovableBlocker.transaction.equals(first)) {
+      immovableBlocker = new Blocker(this, first);
+    } else if (immovableBlocker.requestedReadId == Blocker.QUEUED
+        || nowNanos - immovableBlocker.requestNanos < ageNanos / 2) {
+      return;
+    }
+    scheduler.evidenceReader.requestEvidence(immovableBlocker);
   }
 
   private boolean isBlocked() {

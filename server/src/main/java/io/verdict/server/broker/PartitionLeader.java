@@ -75,7 +75,8 @@ final class PartitionLeader {
         ImmutableList.copyOf(state.getUndecidedTransactions())) {
       if (transaction.isCommitKnown) {
         partition.recordOutcome(transaction.id, /* committed= */ true);
-      } else {
+      }
+      if (transaction.isOpen()) {
         context.monitor().watchTransaction(this, transaction, /* expectsPush= */ false);
       }
     }

@@ -13,7 +13,7 @@ final class PartitionReplayer implements StateMachine.Replayer {
   @Override
   public void applyEntry(long term, byte[] payload) {
     if (ControlEntry.isControlEntry(payload)) {
-      state.applyControlEntry(ControlEntry.decodeEntry(payload), 0);
+      state.applyControlEntry(ControlEntry.decodeEntry(payload), term, 0);
     } else {
       state.applyWrite(new WriteEntry(payload), term, 0);
     }

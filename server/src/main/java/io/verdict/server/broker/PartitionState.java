@@ -65,6 +65,7 @@ final class PartitionState {
       PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
       PartitionTransaction transaction =
           new PartitionTransaction(stored.id(), stored.isNative(), stored.baseOffsets(), nowNanos);
+      transaction.needsLeadershipCheck = stored.isNative();
       // A native producer enforces its own timeout, and its failure ends the transaction.
       transaction.deadlineNanos =
           nowNanos
@@ -190,6 +191,7 @@ final class PartitionState {
   private void placeTransaction(
       PartitionTransaction transaction, WriteEntry firstWrite, long term, long nowNanos) {
     transaction.placementEpoch = term;
+    transaction.isDeferrableBySuccessors = false;
     transaction.placementNanos = nowNanos;
     transaction.firstSequence = firstWrite.getSequence();
     openTransactions.put(transaction.id, transaction);
@@ -247,7 +249,7 @@ final class PartitionState {
     return transaction;
   }
 
-  void applyControlEntry(ControlEntry entry, long nowNanos) {
+  void applyControlEntry(ControlEntry entry, long term, long nowNanos) {
     if (entry instanceof ControlEntry.Markers markers) {
       markers.committed().forEach(id -> applyMarker(id, /* committed= */ true));
       markers.aborted().forEach(id -> applyMarker(id, /* committed= */ false));
@@ -255,6 +257,10 @@ final class PartitionState {
       PartitionTransaction transaction = findTransaction(timeout.transactionId());
       if (transaction != null) {
         transaction.applyTimeout(timeout.timeoutMillis(), nowNanos);
+        if (transaction.isNative && transaction.placementEpoch == term) {
+          transaction.isDeferrableBySuccessors = true;
+          transaction.needsLeadershipCheck = true;
+        }
       }
     } else if (entry instanceof ControlEntry.DropProducers drop) {
       drop.producers().forEach(this::dropProducer);

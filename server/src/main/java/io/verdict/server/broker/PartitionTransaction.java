@@ -28,6 +28,12 @@ final class PartitionTransaction {
   /** The leader epoch in which the first batch got its offsets, or -1 if that is unknown. */
   long placementEpoch = -1;
 
+  /** Whether the leader of {@link #placementEpoch} has allowed its successors to defer it. */
+  boolean isDeferrableBySuccessors;
+
+  /** Whether a leader must rule out such a successor, after the commit, before it serves it. */
+  boolean needsLeadershipCheck;
+
   /** When this replica applied that entry. */
   long placementNanos;
 
@@ -57,6 +63,7 @@ final class PartitionTransaction {
     this.batchCount = baseOffsets.length;
     this.placedCount = batchCount;
     this.openNanos = openNanos;
+    this.placementNanos = openNanos;
   }
 
   boolean isOpen() {

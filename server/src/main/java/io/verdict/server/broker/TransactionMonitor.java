@@ -4,6 +4,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
@@ -76,7 +77,12 @@ final class TransactionMonitor {
     TransactionTiming timing = getTiming();
     watch.checkNanos = nowNanos + timing.getCheckIntervalNanos();
     watch.inquiryNanos = nowNanos + timing.getInquiryDelayNanos();
-    watch.timeoutReplicationNanos = transaction.openNanos + TIMEOUT_REPLICATION_NANOS;
+    // The first such entry lets a later leader defer the transaction.
+    boolean mayOutlastCommitCall =
+        transaction.isNative && transaction.deadlineNanos - nowNanos > PromiseLimits.COMMIT_NANOS;
+    watch.timeoutReplicationNanos =
+        transaction.openNanos
+            + (mayOutlastCommitCall ? timing.getInquiryDelayNanos() : TIMEOUT_REPLICATION_NANOS);
     watches.add(watch);
     if (!expectsPush) {
       sendInquiry(watch, nowNanos);
@@ -130,6 +136,7 @@ final class TransactionMonitor {
       watch.timeoutReplicationNanos = nowNanos + TIMEOUT_REPLICATION_NANOS;
       long remainingMillis =
           TimeUnit.NANOSECONDS.toMillis(watch.transaction.deadlineNanos - nowNanos);
+      watch.transaction.needsLeadershipCheck |= watch.transaction.isNative;
       watch.leader.appendControlEntry(
           new ControlEntry.RemainingTimeout(watch.transaction.id, (int) remainingMillis));
     }

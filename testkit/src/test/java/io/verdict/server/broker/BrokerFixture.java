@@ -42,6 +42,7 @@ final class BrokerFixture {
   final Simulator simulator;
   final ScriptedShard shard;
   final List<BrokerProcess> nodes = new ArrayList<>();
+  final List<BrokerProcess> metadataRecipients = new ArrayList<>();
   final List<MetadataDelta> metadataLog = new ArrayList<>();
   private int leaderId;
   private int leaderEpoch;
@@ -57,6 +58,7 @@ final class BrokerFixture {
     for (int nodeId = 0; nodeId < 4; nodeId++) {
       nodes.add(new BrokerProcess(this, nodeId));
     }
+    metadataRecipients.addAll(nodes);
     nodes.forEach(BrokerProcess::startProcess);
     nodes.forEach(this::registerNode);
     int[] nodeIds = {0, 1, 2};
@@ -72,7 +74,7 @@ final class BrokerFixture {
 
   void publishChanges(Change... changes) {
     metadataLog.add(new MetadataDelta(List.of(changes)));
-    nodes.forEach(node -> node.receiveMetadata(metadataLog.size()));
+    metadataRecipients.forEach(node -> node.receiveMetadata(metadataLog.size()));
   }
 
   void registerNode(BrokerProcess node) {

@@ -215,6 +215,38 @@ class DeferralTest {
   }
 
   @Test
+  void race3DeposedLeaderDoesNotServeALongTransactionThatItsSuccessorDefers() {
+    Write slow = slowProducer.writeValues("slow");
+    slowProducer.pingForMillis(1_000);
+    BrokerProcess deposedNode = fixture.getLeaderNode();
+    Partition deposed = fixture.getLeader();
+    fixture.simulator.getNetwork().isolateHost("node0");
+    fixture.metadataRecipients.remove(deposedNode);
+    fixture.changeLeader(1);
+    otherProducer.commitValues("fast");
+    slowProducer.pingForMillis(250);
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "fast"));
+
+    shard.pushOutcome(slow.transactionId(), true);
+    deposedNode.execute(() -> deposed.recordOutcome(slow.transactionId(), /* committed= */ true));
+    fixture.runForMillis(100);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "fast", 2L, "slow"));
+    assertThat(deposed.isLeader()).isTrue();
+    assertThat(deposed.getLastStableOffset()).isZero();
+  }
+
+  @Test
+  void lostOutcomeOfAnImmovableBlockerIsReadBeforeTheFirstInquiry() {
+    Write slow = slowProducer.writeValues("slow");
+    slowProducer.commitValues("later");
+    shard.decideOutcome(slow.transactionId(), false);
+    fixture.runForMillis(50);
+
+    assertThat(fixture.readValues()).containsExactly("later");
+  }
+
+  @Test
   void race4FinalOffsetIsFoundAfterTheMarkerAndARestart() {
     Write slow = deferTransaction();
     shard.pushOutcome(slow.transactionId(), true);
