@@ -22,6 +22,13 @@ double the slot, so an older duplicate is acknowledged without its offset.
 The same slot serves Kafka producers. A V2 transaction takes the sequences from
 `transactionSequence << 32`, and abandons all lower ones; that is exactly the native rule.
 
+That was wrong for Kafka producers: kafkajs gives the sequences of a failed request to new records, which
+were acknowledged and never stored. Kafka's five last ranges would still accept a new batch with the same
+range, and a checksum would refuse a true retry, to which kafkajs gives new timestamps. **Chosen:** search
+the log backwards for the original, and compare keys, values and headers. The slot and the formats are
+unchanged, a normal write pays nothing, and every duplicate gets its offset. One pass serves all the
+resends after a failover.
+
 ## Dropping that state (race 6)
 
 The first idea was a tombstone per dropped epoch. It never shrinks, and every short-lived producer
@@ -55,6 +62,9 @@ The first inquiry follows after 400 ms, so a normal transaction causes none.
   leads would keep a 60 s transaction open for 115 s. A wall-clock deadline in the entry would let
   skew abort transactions. Instead, the leader logs the remaining timeout every 5 s for the few
   transactions that last that long.
+
+A transaction recovered from disk first got 4 s, so a rolling restart aborted it. Snapshots now store the last
+logged timeout, which a restarted replica counts from its start. That can only be late.
 
 ## Aborted batches
 
