@@ -7,12 +7,12 @@ import io.verdict.protocol.net.Clock;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Ends the commit calls that a blocked, saturated or stopped event loop has left overdue. It wakes
- * only at the deadline of the oldest call, and holds no thread in between. It is thread-safe.
+ * only at the earliest deadline, and holds no thread in between. It is thread-safe.
  */
 final class CallWatchdog {
   /** How long after a call's deadline the event loop is presumed to be blocked. */
@@ -22,7 +22,10 @@ final class CallWatchdog {
 
   private final Clock clock;
   private final TransactionRegistry registry;
-  private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+  /** The earliest deadline for which a check is scheduled. */
+  private final AtomicLong watchedDeadlineNanos = new AtomicLong(Long.MAX_VALUE);
+
   private final AtomicInteger workerCount = new AtomicInteger();
 
   CallWatchdog(Clock clock, TransactionRegistry registry) {
@@ -30,24 +33,27 @@ final class CallWatchdog {
     this.registry = registry;
   }
 
-  /** Must be called after a call has been added to the registry. */
-  void watchCalls() {
-    if (!isScheduled.get() && clock.isRealTime() && isScheduled.compareAndSet(false, true)) {
-      CommitCall oldest = registry.getOldestCall();
-      long delayNanos =
-          oldest == null ? 0 : oldest.deadlineNanos + GRACE_NANOS - clock.getMonotonicNanos();
+  /** Must be called after a call with {@code deadlineNanos} has been added to the registry. */
+  void watchDeadline(long deadlineNanos) {
+    if (deadlineNanos < watchedDeadlineNanos.get()
+        && clock.isRealTime()
+        && deadlineNanos < watchedDeadlineNanos.getAndAccumulate(deadlineNanos, Math::min)) {
+      long delayNanos = deadlineNanos + GRACE_NANOS - clock.getMonotonicNanos();
       CompletableFuture.delayedExecutor(
               Math.max(delayNanos, RECHECK_NANOS),
               NANOSECONDS,
               ClientRuntime.getBackgroundExecutor())
-          .execute(this::expireOverdueCalls);
+          .execute(() -> expireOverdueCalls(deadlineNanos));
     }
   }
 
   /**
    * The callback that blocks the loop may block a worker too, so each round doubles the workers.
    */
-  private void expireOverdueCalls() {
+  private void expireOverdueCalls(long deadlineNanos) {
+    if (!watchedDeadlineNanos.compareAndSet(deadlineNanos, Long.MAX_VALUE)) {
+      return; // A check for an earlier deadline has replaced this one.
+    }
     Queue<CommitCall> calls =
         new ConcurrentLinkedQueue<>(
             registry.getCallsDueBy(clock.getMonotonicNanos() - GRACE_NANOS));
@@ -55,10 +61,7 @@ final class CallWatchdog {
       workerCount.incrementAndGet();
       ClientRuntime.getBackgroundExecutor().execute(() -> expireCalls(calls));
     }
-    isScheduled.set(false);
-    if (registry.hasCalls()) {
-      watchCalls();
-    }
+    watchDeadline(registry.getEarliestDeadlineNanos());
   }
 
   private void expireCalls(Queue<CommitCall> calls) {

@@ -194,8 +194,9 @@ final class TransactionRegistry {
     admission.restartShard(shard, clock.getMonotonicNanos());
   }
 
-  synchronized @Nullable CommitCall getOldestCall() {
-    return calls.isEmpty() ? null : calls.iterator().next();
+  /** Returns {@code Long.MAX_VALUE} without calls. They are not in the order of their deadlines. */
+  synchronized long getEarliestDeadlineNanos() {
+    return calls.stream().mapToLong(call -> call.deadlineNanos).min().orElse(Long.MAX_VALUE);
   }
 
   synchronized boolean hasCalls() {

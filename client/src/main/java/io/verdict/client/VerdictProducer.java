@@ -470,7 +470,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       submitFlush(
           new TransactionDriver.Flush(
               call.beginAttempt(nowNanos), serialized, true, null, nowNanos));
-      watchdog.watchCalls();
+      watchdog.watchDeadline(call.deadlineNanos);
     } catch (RefusedException refusal) {
       call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
     } catch (RuntimeException failure) {
@@ -491,7 +491,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       transaction.setCommitCall(call);
       if (transaction.getOutcome() == null && registry.addCall(call, transaction.id.shard())) {
         submitFlush(transaction, true, null);
-        watchdog.watchCalls();
+        watchdog.watchDeadline(call.deadlineNanos);
         return call;
       }
     }

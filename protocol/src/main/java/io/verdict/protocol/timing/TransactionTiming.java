@@ -48,14 +48,9 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
-  /** Returns how often the check of a producer epoch is sent again. */
-  public long getProducerCheckIntervalNanos() {
-    return timing.getDurableResponseNanos();
-  }
-
   /** Returns how long writes wait for that check, which outlasts a failover of the shard. */
   public long getProducerCheckTimeoutNanos() {
-    return timing.getQuorumEvidenceNanos() + getProducerCheckIntervalNanos();
+    return timing.getQuorumEvidenceNanos() + timing.getDurableResponseNanos();
   }
 
   /** Returns the age below which no transaction is deferred, however fast the others are. */

@@ -276,7 +276,6 @@ public final class Broker {
     @Override
     public void onRouteChange(int groupId) {
       if (groupId != GroupIds.METADATA && !GroupIds.isPartition(groupId)) {
-        context.producers().resendChecks(groupId);
         context.monitor().resendInquiries(groupId);
       }
     }

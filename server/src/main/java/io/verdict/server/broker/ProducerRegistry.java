@@ -2,6 +2,7 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
@@ -13,7 +14,6 @@ import io.verdict.protocol.transaction.Shards;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +35,7 @@ final class ProducerRegistry {
   private final long recheckNanos;
 
   private final Map<ProducerEpoch, Producer> producers = new HashMap<>();
-  private final Map<ProducerEpoch, Check> checks = new LinkedHashMap<>();
+  private final RequestTable<ProducerEpoch, Check> checks;
   private long nextCheckId;
   private long waitingBytes;
   private long nextEvictionNanos;
@@ -51,11 +51,11 @@ final class ProducerRegistry {
 
   /** An unanswered check, and the requests that wait for it in arrival order. */
   private static final class Check {
+
     final long id;
     final long startNanos;
     final List<Consumer<ErrorCode>> waiters = new ArrayList<>();
     long waitingBytes;
-    long sendNanos;
 
     Check(long id, long startNanos) {
       this.id = id;
@@ -67,6 +67,7 @@ final class ProducerRegistry {
     this.loop = context.loop();
     this.cluster = context.cluster();
     this.config = config;
+    this.checks = RequestTable.createForLeaders(loop, cluster);
     this.recheckNanos = config.producerRecheckInterval().toNanos();
   }
 
@@ -156,10 +157,13 @@ final class ProducerRegistry {
 
   void handleStatus(ProducerStatus status) {
     ProducerEpoch key = new ProducerEpoch(status.producerId(), status.epoch());
-    Check check = checks.get(key);
-    if (check == null || check.id != status.requestId()) {
+    RequestTable.Request<Check> request = checks.getRequest(key);
+    if (request == null
+        || request.state.id != status.requestId()
+        || checks.completeRequest(key, status.error()) == null) {
       return;
     }
+    Check check = request.state;
     switch (status.error()) {
       case NONE, PRODUCER_FENCED -> {
         Producer producer = producers.computeIfAbsent(key, unused -> new Producer());
@@ -167,33 +171,17 @@ final class ProducerRegistry {
         producer.isFenced |= status.error() == ErrorCode.PRODUCER_FENCED;
         producer.checkId = check.id;
         producer.checkNanos = loop.getMonotonicNanos();
-        finishCheck(key, check, ErrorCode.NONE);
+        finishCheck(check, ErrorCode.NONE);
       }
-      case UNKNOWN_PRODUCER -> finishCheck(key, check, ErrorCode.UNKNOWN_PRODUCER);
-      default -> {} // Retriable: the check is resent.
+      default -> finishCheck(check, status.error());
     }
-  }
-
-  void resendChecks(int shardGroupId) {
-    checks.forEach(
-        (key, check) -> {
-          if (getHomeGroupId(key) == shardGroupId) {
-            sendCheck(key, check);
-          }
-        });
   }
 
   void runTimers(long nowNanos) {
-    if (!checks.isEmpty()) {
-      for (ProducerEpoch key : List.copyOf(checks.keySet())) {
-        Check check = Objects.requireNonNull(checks.get(key));
-        if (nowNanos - check.startNanos >= getTiming().getProducerCheckTimeoutNanos()) {
-          finishCheck(key, check, ErrorCode.NO_QUORUM);
-        } else if (nowNanos - check.sendNanos >= getTiming().getProducerCheckIntervalNanos()) {
-          sendCheck(key, check);
-        }
-      }
-    }
+    long timeoutNanos = getTiming().getProducerCheckTimeoutNanos();
+    checks
+        .removeRequests(check -> nowNanos - check.startNanos >= timeoutNanos)
+        .forEach(check -> finishCheck(check, ErrorCode.NO_QUORUM));
     if (nowNanos >= nextEvictionNanos) {
       nextEvictionNanos = nowNanos + recheckNanos;
       // Partition leaders renew the answers that they need at least every second interval.
@@ -203,25 +191,24 @@ final class ProducerRegistry {
 
   /** Returns the running check of the epoch, or null if there are too many producers. */
   private @Nullable Check startCheck(ProducerEpoch key) {
-    Check check = checks.get(key);
-    if (check == null
-        && (producers.size() + checks.size() < config.maxProducers()
-            || producers.containsKey(key))) {
-      check = new Check(nextCheckId++, loop.getMonotonicNanos());
-      checks.put(key, check);
-      sendCheck(key, check);
+    RequestTable.Request<Check> running = checks.getRequest(key);
+    if (running != null) {
+      return running.state;
     }
+    if (producers.size() + checks.getRequests().size() >= config.maxProducers()
+        && !producers.containsKey(key)) {
+      return null;
+    }
+    Check check = new Check(nextCheckId++, loop.getMonotonicNanos());
+    checks.addRequest(
+        key,
+        getHomeGroupId(key),
+        new CheckProducer(check.id, key.producerId(), key.epoch()),
+        check);
     return check;
   }
 
-  private void sendCheck(ProducerEpoch key, Check check) {
-    check.sendNanos = loop.getMonotonicNanos();
-    cluster.sendToLeader(
-        getHomeGroupId(key), new CheckProducer(check.id, key.producerId(), key.epoch()));
-  }
-
-  private void finishCheck(ProducerEpoch key, Check check, ErrorCode result) {
-    checks.remove(key);
+  private void finishCheck(Check check, ErrorCode result) {
     waitingBytes -= check.waitingBytes;
     check.waiters.forEach(waiter -> waiter.accept(result));
   }
