@@ -20,6 +20,7 @@ final class AdmissionController {
   /** The most by which one response moves a limit. A larger step oscillates. */
   private static final double MAX_LIMIT_STEP = 0.5;
 
+  private static final double ATTRIBUTION_FRACTION = 0.7;
   private static final int MIN_SLOW_RESPONSE_COUNT = 8;
   private static final int MEAN_SAMPLE_COUNT = 8;
   private static final int MIN_LIMIT = 2;
@@ -91,12 +92,12 @@ final class AdmissionController {
 
   /**
    * Records how long a call waited for its slowest response. One answer covers all its
-   * destinations, so a slow one is attributed to the destination with the highest mean.
+   * destinations, so a slow one is attributed to those with nearly the highest mean.
    */
   void recordResponse(int[] destinations, long responseNanos, long nowNanos) {
     updateBaseline(destinations, responseNanos, nowNanos);
     double thresholdNanos = baselineNanos + timing.getQueueingThresholdNanos();
-    int slowestDestination = 0;
+
     long highestMeanNanos = 0;
     for (int destination : destinations) {
       Window window = getWindow(destination);
@@ -107,13 +108,15 @@ final class AdmissionController {
       if (nowNanos < window.limitExpiryNanos) {
         adjustLimit(window, responseNanos);
       }
-      if (window.meanResponseNanos > highestMeanNanos) {
-        highestMeanNanos = window.meanResponseNanos;
-        slowestDestination = destination;
-      }
+      highestMeanNanos = Math.max(highestMeanNanos, window.meanResponseNanos);
     }
-    if (Math.min(responseNanos, highestMeanNanos) > thresholdNanos) {
-      recordSlowResponse(slowestDestination, responseNanos, nowNanos);
+    if (responseNanos > thresholdNanos) {
+      double minMeanNanos = Math.max(thresholdNanos, ATTRIBUTION_FRACTION * highestMeanNanos);
+      for (int destination : destinations) {
+        if (getWindow(destination).meanResponseNanos > minMeanNanos) {
+          recordSlowResponse(destination, responseNanos, nowNanos);
+        }
+      }
     }
   }
 
