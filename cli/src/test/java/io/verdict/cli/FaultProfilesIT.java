@@ -63,10 +63,10 @@ class FaultProfilesIT {
                 "fault.replaced", "",
                 "fault.alive", "producer-idle partitions=28 at=13s"));
 
-    // Only a live producer holds the readers back until its timeout of 10 s.
+    // Without a deferral, a live producer would hold the readers back for its timeout of 10 s.
     assertThat(getEffect(report, "killed").readerReleaseMillis()).isLessThan(9_000);
     assertThat(getEffect(report, "paused").readerReleaseMillis()).isLessThan(9_000);
-    assertThat(getEffect(report, "alive").readerReleaseMillis()).isBetween(5_000.0, 25_000.0);
+    assertThat(getEffect(report, "alive").readerReleaseMillis()).isLessThan(9_000);
   }
 
   @Test
