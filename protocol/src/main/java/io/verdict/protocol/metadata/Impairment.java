@@ -17,6 +17,8 @@ public record Impairment(int nodeId, Cause cause, boolean demoted, String detail
     /** One of its disk operations makes no progress, or its disk is full. */
     DISK,
     /** It retransmits far more packets than the other brokers. */
-    PACKET_LOSS
+    PACKET_LOSS,
+    /** It is about to exit, so its clients should leave it now. */
+    STOPPING
   }
 }

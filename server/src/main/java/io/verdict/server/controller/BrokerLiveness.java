@@ -9,6 +9,7 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,6 +117,17 @@ final class BrokerLiveness {
         .flatMap(
             session -> Stream.ofNullable(session.service.getImpairment(session.identity.nodeId())))
         .toList();
+  }
+
+  void recordLeaderCounts() {
+    Int2IntCounterMap counts = new Int2IntCounterMap(0);
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      BrokerSession session = sessions.get(partition.leaderId());
+      if (session != null && session.identity.incarnationId() == partition.leaderIncarnationId()) {
+        session.maxLeaderCount =
+            Math.max(session.maxLeaderCount, counts.incrementAndGet(partition.leaderId()));
+      }
+    }
   }
 
   int countUpBrokers() {

@@ -30,6 +30,9 @@ final class BrokerSession {
   long upSinceNanos;
   boolean isHeardByPeers;
 
+  /** The most partitions that this run has been seen to lead, which tells how warm its JVM is. */
+  int maxLeaderCount;
+
   /** When the broker last came up, or was last seen unfit to lead. */
   long healthySinceNanos;
 

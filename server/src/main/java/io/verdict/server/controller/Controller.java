@@ -82,6 +82,7 @@ public final class Controller {
     registerHandlers(context.dispatcher());
     loop.scheduleRepeating(TICK_NANOS, this::runPeriodicTasks);
     loop.scheduleRepeating(REACHABILITY_INTERVAL_NANOS, this::reportReachability);
+    loop.scheduleRepeating(timing.getReportIntervalNanos(), liveness::recordLeaderCounts);
     loop.scheduleRepeating(RETENTION_INTERVAL_NANOS, this::trimLog);
   }
 

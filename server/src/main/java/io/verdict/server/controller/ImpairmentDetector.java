@@ -84,6 +84,9 @@ final class ImpairmentDetector {
     if (session.heartbeat.diskImpaired()) {
       return new Symptom(Cause.DISK, "its disk is full, or its fsync does not complete");
     }
+    if (session.heartbeat.shuttingDown()) {
+      return new Symptom(Cause.STOPPING, "it is shutting down");
+    }
     // The peers' measurements still describe the time for which the broker was down.
     // They count again before the impairment would end, so that a lasting fault has no gap.
     if (nowNanos - session.upSinceNanos < timing.getSettleNanos() * 2 / 3) {
@@ -117,25 +120,34 @@ final class ImpairmentDetector {
 
   private boolean shouldDemote(
       BrokerSession session, Cause cause, ServiceEvidence evidence, List<BrokerSession> sessions) {
-    if (session.heartbeat.diskImpaired()) {
+    if (!session.isHealthy()) {
       return true;
     }
+    long nowNanos = loop.getActiveNanos();
     // A third is one rack. If more brokers look impaired, the cause is not theirs.
-    long demotedCount = sessions.stream().filter(other -> other.service.isDemoted()).count();
+    long demotedCount =
+        sessions.stream()
+            .filter(other -> other.service.isDemoted() && other.service.hasRecentSymptom(nowNanos))
+            .count();
     if (3 * demotedCount >= sessions.size()) {
       return false;
     }
-    if (cause == Cause.SLOW
-        && evidence.getRoundTripNanos(session.identity.nodeId())
-            < timing.getOverloadedRoundTripNanos()
-        && leadsForPeer(session.identity.nodeId())) {
-      return false;
-    }
-    // A broker that became slow by taking over a peer's load would only pass that load on.
     return cause == Cause.UNRESPONSIVE
         || cause == Cause.DISK
         || (streamWitnesses(session, evidence).anyMatch(witness -> !witness.isImpaired())
-            && streamWitnesses(session, evidence).noneMatch(session.service::followsDemotionOf));
+            && !(cause == Cause.SLOW && isOverloadedByPeer(session, evidence, nowNanos)));
+  }
+
+  /** A broker that became slow by taking over a peer's load would only pass that load on. */
+  private boolean isOverloadedByPeer(
+      BrokerSession session, ServiceEvidence evidence, long nowNanos) {
+    int nodeId = session.identity.nodeId();
+    long roundTripNanos = evidence.getRoundTripNanos(nodeId);
+    long limitNanos = timing.getOverloadedRoundTripNanos();
+    return (roundTripNanos < limitNanos && leadsForPeer(nodeId))
+        || (roundTripNanos < 2 * limitNanos
+            && streamWitnesses(session, evidence)
+                .anyMatch(witness -> session.service.followsDemotionOf(witness, nowNanos)));
   }
 
   private boolean leadsForPeer(int nodeId) {

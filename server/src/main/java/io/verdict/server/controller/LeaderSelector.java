@@ -63,6 +63,7 @@ final class LeaderSelector {
   private final long settleNanos;
   private final long quorumTimeoutNanos;
   private final Int2IntCounterMap leaderCounts = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap preferredCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
   private long nextReturnNanos;
   private boolean isReturnDue;
@@ -87,14 +88,16 @@ final class LeaderSelector {
   /** Returns new appointments; with {@code balance}, also a few that no failure requires. */
   List<Change> selectLeaders(boolean balance) {
     leaderCounts.clear();
+    preferredCounts.clear();
     plannedMoveCounts.clear();
     remainingReturnCount =
         Math.max(
             MAX_PLANNED_MOVES_PER_BROKER, metadata.getPartitions().size() / RETURN_SHARE_DIVISOR);
     isReturnDue = clock.getActiveNanos() >= nextReturnNanos && !liveness.isAnyBrokerLate();
-    metadata
-        .getPartitions()
-        .forEach(partition -> leaderCounts.incrementAndGet(partition.leaderId()));
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      leaderCounts.incrementAndGet(partition.leaderId());
+      preferredCounts.incrementAndGet(partition.targetNodeIds()[0]);
+    }
     PartitionChanges changes = new PartitionChanges();
     Map<String, Integer> moveCounts = new TreeMap<>();
     for (PartitionMetadata partition : metadata.getPartitions()) {
@@ -205,7 +208,10 @@ final class LeaderSelector {
       BrokerSession broker = liveness.getUpSession(nodeId);
       if (broker != null
           && liveness.isHealthyFor(
-              nodeId, leaderIsLeaving ? settleNanos : preferredLeaderDelayNanos)
+              nodeId,
+              leaderIsLeaving || isOverloaded(partition.leaderId())
+                  ? settleNanos
+                  : preferredLeaderDelayNanos)
           && report.voters().contains(getReplicaId(broker))
           && report.caughtUpNodeIds().contains(nodeId)
           && !broker.service.isImpaired()
@@ -252,6 +258,7 @@ final class LeaderSelector {
             .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
             .thenComparing(
                 broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))
+            .thenComparing(this::isWarmEnough)
             .thenComparingInt(broker -> -leaderCounts.get(broker.identity.nodeId()));
     BrokerSession best = null;
     for (int nodeId : partition.replicaNodeIds()) {
@@ -263,6 +270,16 @@ final class LeaderSelector {
       }
     }
     return best == null ? null : new Appointment(best, reason);
+  }
+
+  /** A restarted broker serves many partitions at once far worse than a warm one serves all. */
+  private boolean isWarmEnough(BrokerSession broker) {
+    return leaderCounts.get(broker.identity.nodeId())
+        <= (1 + RETURN_GROWTH_FACTOR) * broker.maxLeaderCount;
+  }
+
+  private boolean isOverloaded(int nodeId) {
+    return leaderCounts.get(nodeId) > 2 * preferredCounts.get(nodeId) + 1;
   }
 
   private boolean isSettled(int nodeId) {

@@ -23,6 +23,7 @@ final class ServiceRecord {
 
   private @Nullable Symptom symptom;
   private boolean demoted;
+  private boolean wasDemotedAsSlow;
   private long onsetNanos = NEVER;
   private long demotionNanos = NEVER;
 
@@ -51,6 +52,10 @@ final class ServiceRecord {
     return demoted;
   }
 
+  boolean hasRecentSymptom(long nowNanos) {
+    return nowNanos - symptomSeenNanos < timing.getReportIntervalNanos();
+  }
+
   boolean isBackoffOver(long nowNanos) {
     return !demoted && nowNanos >= backoffEndNanos;
   }
@@ -61,9 +66,13 @@ final class ServiceRecord {
         : new Impairment(nodeId, symptom.cause(), demoted, symptom.detail());
   }
 
-  /** Returns whether this impairment began soon after {@code other} lost its leaderships. */
-  boolean followsDemotionOf(ServiceRecord other) {
-    return onsetNanos - other.demotionNanos < 2 * timing.getSettleNanos();
+  /**
+   * Returns whether the leaderships of {@code other} may explain this impairment: by their backlog
+   * for a few seconds, or permanently if they made that broker slow too.
+   */
+  boolean followsDemotionOf(ServiceRecord other, long nowNanos) {
+    return (other.wasDemotedAsSlow ? onsetNanos : nowNanos) - other.demotionNanos
+        < 2 * timing.getSettleNanos();
   }
 
   /** The time for which a broker was down does not count towards its recovery. */
@@ -97,6 +106,7 @@ final class ServiceRecord {
   void startDemotion(Symptom observed, long nowNanos) {
     symptom = observed;
     demoted = true;
+    wasDemotedAsSlow = observed.cause() == Impairment.Cause.SLOW;
     demotionNanos = nowNanos;
     boolean isRelapse = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRelapse ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;

@@ -38,8 +38,12 @@ final class LeadershipHandover {
           if (registration == null) {
             partitionsMoved.complete(null);
           } else {
+            // Clients need time to leave. An exiting process keeps its sockets open without
+            // answering.
+            long lingerNanos = 2 * nodeLoop.context().cluster().getTiming().getResponseNanos();
             registration.prepareShutdown(
-                getTimeout(nodeLoop), () -> partitionsMoved.complete(null));
+                getTimeout(nodeLoop),
+                () -> loop.schedule(lingerNanos, () -> partitionsMoved.complete(null)));
           }
           loop.scheduleRepeating(
               POLL_INTERVAL.toNanos(),

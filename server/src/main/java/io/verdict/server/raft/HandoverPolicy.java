@@ -114,7 +114,7 @@ final class HandoverPolicy {
 
   private static boolean isStall(Impairment impairment) {
     return switch (impairment.cause()) {
-      case DISK, UNRESPONSIVE -> true;
+      case DISK, UNRESPONSIVE, STOPPING -> true;
       case SLOW, PACKET_LOSS -> false;
     };
   }

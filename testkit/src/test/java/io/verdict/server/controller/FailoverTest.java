@@ -105,6 +105,23 @@ class FailoverTest {
   }
 
   @Test
+  void loadsRestartedBrokerGraduallyWhenItsPeerFails() {
+    ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(60);
+    cluster.getNode(BROKER_ID).process.kill();
+    cluster.runUntil(() -> hasFailedOver(cluster));
+    cluster.startNode(BROKER_ID);
+    cluster.simulator.runFor(ofSeconds(5));
+
+    cluster.getNode(BROKER_ID + 1).process.kill();
+    cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID + 1) == 0);
+    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(1);
+    for (int expectedCount : new int[] {4, 16}) {
+      assertThat(cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) == expectedCount))
+          .isLessThan(ofSeconds(5));
+    }
+  }
+
+  @Test
   void keepsLeadersWhenControllersPause() {
     ControllerCluster cluster = startCluster(1);
     long version = cluster.getMetadata().getVersion();

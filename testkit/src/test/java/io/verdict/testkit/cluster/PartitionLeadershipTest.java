@@ -236,6 +236,28 @@ class PartitionLeadershipTest {
   }
 
   @Test
+  void demotesBrokerThatBecomesSlowJustAfterItsPeerPaused() {
+    SimulatedNode peer = findPeer(broker);
+    broker.getProcess().pauseFor(ofMillis(500));
+    scenario.runFor(ofSeconds(3));
+    scenario.network.setSendDelay(peer.getHost(), ofMillis(100));
+    scenario.runFor(ofMillis(500));
+    scenario.network.setSendDelay(peer.getHost(), ofMillis(200));
+    scenario.runFor(ofSeconds(4));
+    assertDemoted(peer, Cause.SLOW);
+  }
+
+  @Test
+  void takesStoppingBrokerOutOfService() {
+    var loop = broker.getLoops().get(0);
+    loop.context()
+        .loop()
+        .execute(() -> loop.registration().prepareShutdown(FAULT_DURATION, () -> {}));
+    scenario.runFor(ofMillis(150));
+    assertDemoted(broker, Cause.STOPPING);
+  }
+
+  @Test
   void stopsDemotingWhenEveryBrokerPauses() {
     pauseBrokersInTurn(2);
     long demotedEpochSum = sumLeaderEpochs();
