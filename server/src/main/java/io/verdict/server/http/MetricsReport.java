@@ -108,7 +108,9 @@ final class MetricsReport {
             Math.max(
                 stableOffsetLag, partition.getLogEndOffset() - partition.getLastStableOffset());
         for (OpenTransaction oldest : partition.listOpenTransactions(1)) {
-          oldestOpenMillis = Math.max(oldestOpenMillis, oldest.ageMillis());
+          if (oldest.firstOffset() != OpenTransaction.DEFERRED) {
+            oldestOpenMillis = Math.max(oldestOpenMillis, oldest.ageMillis());
+          }
         }
       }
     }
@@ -186,7 +188,7 @@ final class MetricsReport {
   private void addReplicationMetrics(List<LoopSample> loops, ClusterSample cluster) {
     addGauge(
         "oldest_open_transaction_seconds",
-        "Age of the oldest open transaction in the partitions led here.",
+        "Age of the oldest transaction that holds back readers of a partition led here.",
         findMaximum(loops, LoopSample::oldestOpenMillis) / 1e3);
     addGauge(
         "last_stable_offset_lag_records",

@@ -148,6 +148,10 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           .getWriteHandler()
           .appendKafkaTransactionalBatch(
               groupId, id, producer.getTimeoutMillis(), principal, batch, onWrite);
+    } else if (Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
+        != Errors.NONE) {
+      // This broker may be the isolated one, and only this error makes a client look elsewhere.
+      callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
     } else {
       callback.accept(
           new Result(Errors.TRANSACTION_ABORTABLE, "The transaction state log has no quorum"));

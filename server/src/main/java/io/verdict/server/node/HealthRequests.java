@@ -65,6 +65,7 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
           && Objects.requireNonNull(loop.raft().getReplica(partition.getGroupId())).hasQuorum()) {
         servedCount++;
         partition.listOpenTransactions(1).stream()
+            .filter(oldest -> oldest.firstOffset() != OpenTransaction.DEFERRED)
             .filter(oldest -> oldest.ageMillis() >= MIN_BLOCKER_AGE_MILLIS)
             .filter(oldest -> oldest.firstOffset() != OpenTransaction.DEFERRED)
             .forEach(blockers::add);

@@ -16,9 +16,13 @@ import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -26,6 +30,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +78,27 @@ class KafkaRedirectionTest {
             .setTargetTimes(
                 ListOffsetsRequest.toListOffsetsTopics(Map.of(getTopicPartition(), query)))
             .build((short) 6);
+    assertThat(new Exchange(leader, request).awaitResponse(ofSeconds(2)).errorCounts())
+        .containsOnlyKeys(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void isolatedLeaderRedirectsTransactionalWrite() {
+    var producer =
+        new BlockingKafkaClient(scenario, /* isJava= */ true).initializeProducer("checkout");
+    scenario.network.isolateHost(leader.getHost());
+    scenario.runFor(ofSeconds(5));
+    MemoryRecords batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            producer.producerId(),
+            producer.producerEpoch(),
+            0,
+            new SimpleRecord(new byte[1]));
+    var request =
+        new ProduceRequest(
+            KafkaRequests.createProduce("checkout", getTopicPartition(), batch),
+            KafkaRequests.getVersion(ApiKeys.PRODUCE));
     assertThat(new Exchange(leader, request).awaitResponse(ofSeconds(2)).errorCounts())
         .containsOnlyKeys(Errors.NOT_LEADER_OR_FOLLOWER);
   }
