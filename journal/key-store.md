@@ -112,6 +112,19 @@ after a failure did not (p99 1.5 to 4 s), and the rebuild did not finish within 
 | Copy 16 ranges of keys in turn, each across all tables | table by table | replicas keep a key in different tables, so a table's cursor means nothing on another source |
 | All replicas retain their logs during a copy | only the source | the next source's snapshot must not be later than the start of the copy |
 
+Both changes together, in three alternating runs on an idle machine, with 40 million keys, 40 MiB per
+controller and 40,000 commits/s. Other changes of that hour are in the second column too.
+
+| | Before | After |
+|---|---|---|
+| Steady p99 | 28, 281, 32 ms | 34, 36, 11 ms |
+| p99 while a node stops | 1,869, 1,649, 666 ms | 25, 41, 21 ms |
+| Worst 5 s p99 during the rebuild | 2,218, 1,707, 1,033 ms | 123, 193, 42 ms |
+| Rebuild of 1.6 GB | twice unfinished after 30 to 35 s; 44 s | 20, 20, 15 s |
+
+That is 80 to 110 MB/s, far below the disk's speed. Importing alone ran at 100 MB/s per shard, so the likely
+limit is the source's scan, with one thread per shard and four native calls per record. It was not profiled.
+
 A failed source costs a sixteenth of the copy at most. A restart of the rebuilding node still starts it again.
 
 ## A measurement that was wrong
