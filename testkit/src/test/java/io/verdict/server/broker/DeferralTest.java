@@ -210,6 +210,7 @@ class DeferralTest {
     otherProducer.commitValues("fast");
     slowProducer.pingForMillis(1_000);
     shard.pushOutcome(slow.transactionId(), true);
+    fixture.runForMillis(100);
 
     assertThat(fixture.readValues(0)).isEqualTo(Map.of(0L, "slow", 1L, "fast"));
   }
