@@ -70,6 +70,11 @@ record ApacheKafkaNode(JavaProcess process, int port) implements AutoCloseable {
         JavaProcess.startProcess(directory, LIBRARY, List.of("kafka.Kafka", file)), port);
   }
 
+  /** Returns the address of the internal listener, which needs no login. */
+  String getAnonymousAddress() {
+    return "127.0.0.1:" + (port + 1);
+  }
+
   void waitUntilReady() {
     process.waitForOutput("Kafka Server started");
   }

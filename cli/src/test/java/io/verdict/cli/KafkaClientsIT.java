@@ -356,9 +356,9 @@ class KafkaClientsIT {
               });
       assertThatThrownBy(admin.createTopics(List.of(topic)).all()::get)
           .hasCauseInstanceOf(TopicExistsException.class);
-      NewTopic compacted =
-          new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
-      assertThatThrownBy(admin.createTopics(List.of(compacted)).all()::get)
+      NewTopic archived =
+          new NewTopic("archived", 1, (short) 1).configs(Map.of("cleanup.policy", "archive"));
+      assertThatThrownBy(admin.createTopics(List.of(archived)).all()::get)
           .hasCauseInstanceOf(InvalidConfigurationException.class)
           .hasMessageContaining("cleanup.policy");
       admin.deleteTopics(List.of("managed")).all().get();

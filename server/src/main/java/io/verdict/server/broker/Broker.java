@@ -21,6 +21,7 @@ import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
+import io.verdict.server.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,7 +59,8 @@ public final class Broker {
   private boolean isMetadataCurrent;
 
   /** Opens the stored partitions, and registers for messages and metadata changes. */
-  public Broker(LoopContext loopContext, ReplicaHost host, BrokerConfig config) {
+  public Broker(
+      LoopContext loopContext, ReplicaHost host, BrokerConfig config, Worker compactionWorker) {
     this.loopContext = loopContext;
     this.loop = loopContext.loop();
     this.host = host;
@@ -73,6 +75,7 @@ public final class Broker {
             producers,
             monitor,
             deferrals,
+            new CompactionQueue(loop, compactionWorker),
             this::queueChange,
             leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);

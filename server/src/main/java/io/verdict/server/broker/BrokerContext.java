@@ -13,6 +13,7 @@ record BrokerContext(
     ProducerRegistry producers,
     TransactionMonitor monitor,
     DeferralScheduler deferrals,
+    CompactionQueue compactions,
     Consumer<Partition> changeSink,
     Consumer<PartitionLeader> markerSink) {
   TransactionTiming getTiming() {

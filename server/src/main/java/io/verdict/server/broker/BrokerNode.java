@@ -8,6 +8,7 @@ import io.verdict.protocol.message.BrokerMessage.OpenTransactionList;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,16 +22,18 @@ public final class BrokerNode {
   private static final int MAX_LISTED_TRANSACTIONS = 10_000;
 
   private final BrokerConfig config;
+  private final Worker compactionWorker;
   private final AtomicReferenceArray<@Nullable Broker> brokers;
 
-  public BrokerNode(int loopCount, BrokerConfig config) {
+  public BrokerNode(int loopCount, BrokerConfig config, Worker.Factory workers) {
     this.config = config;
+    this.compactionWorker = workers.createWorker("compaction");
     this.brokers = new AtomicReferenceArray<>(loopCount);
   }
 
   /** Creates the broker of one event loop; called on that loop. */
   public Broker startBroker(LoopContext context, ReplicaHost host) {
-    Broker broker = new Broker(context, host, config);
+    Broker broker = new Broker(context, host, config, compactionWorker);
     brokers.set(context.loopIndex(), broker);
     context
         .dispatcher()

@@ -38,6 +38,21 @@ sealed interface ControlEntry {
   @Tag(4)
   record DeferTransactions(List<TransactionId> transactionIds) implements ControlEntry {}
 
+  /**
+   * Replaces the records from {@code startOffset} to the chunk's end offset.
+   *
+   * @param timeMillis the time of the {@link CompactedLog}
+   * @param batches an encoded {@link CompactedBatch.Sequence}, which only readers decode
+   */
+  @Tag(10)
+  record CompactedRecords(
+      long startOffset, long timeMillis, CompactedLog.Chunk chunk, byte[] batches)
+      implements ControlEntry {}
+
+  /** Advances the log start offset to {@code endOffset}, and sets the time of the compacted log. */
+  @Tag(11)
+  record DeleteRecords(long endOffset, long timeMillis) implements ControlEntry {}
+
   static boolean isControlEntry(byte[] payload) {
     return payload[0] == PREFIX;
   }

@@ -14,26 +14,40 @@ final class DuplicateWrites {
    * @param sequence the request's first sequence, which lies in the run of {@code state}
    */
   static void answerDuplicate(
-      WriteFinder finder, WriteRequest request, long sequence, SequenceState state) {
+      Partition partition, WriteRequest request, long sequence, SequenceState state) {
     WriteKind kind = request.kind();
     WriteCallback callback = request.callback();
     if (kind == WriteKind.NATIVE && sequence + 1 == state.nextSequence()) {
       callback.onComplete(ErrorCode.NONE, state.lastBaseOffset());
       return;
     }
-    finder.findWrite(
-        request.getProducerId(),
-        state.lastBaseOffset() + 1,
-        write ->
-            write.getKind() == kind
-                && write.getEpoch() == state.epoch()
-                && write.getSequence() <= sequence,
-        kind == WriteKind.NATIVE
-            ? (original, isComplete) ->
-                callback.onComplete(
-                    ErrorCode.NONE,
-                    original == null ? WriteCallback.UNKNOWN_OFFSET : original.getBaseOffset())
-            : (original, isComplete) -> verifyKafkaBatch(request, sequence, original, isComplete));
+    partition
+        .getWriteFinder()
+        .findWrite(
+            request.getProducerId(),
+            state.lastBaseOffset() + 1,
+            write ->
+                write.getKind() == kind
+                    && write.getEpoch() == state.epoch()
+                    && write.getSequence() <= sequence,
+            kind == WriteKind.NATIVE
+                ? (original, isComplete) ->
+                    callback.onComplete(
+                        ErrorCode.NONE,
+                        original == null ? WriteCallback.UNKNOWN_OFFSET : original.getBaseOffset())
+                : (original, isComplete) -> {
+                  if (original == null
+                      && isComplete
+                      && kind == WriteKind.IDEMPOTENT
+                      && partition.getState().compactedLog.hasChunks()) {
+                    partition
+                        .getReader()
+                        .compactedReader
+                        .answerDuplicate(request, state.lastBaseOffset());
+                  } else {
+                    verifyKafkaBatch(request, sequence, original, isComplete);
+                  }
+                });
   }
 
   /** Some Kafka clients give the sequences of a failed request to other records. */

@@ -87,6 +87,11 @@ public final class Partition {
     return retention.getLogStartOffset();
   }
 
+  /** Returns the offset of the oldest stored write, which may be compacted or deleted. */
+  long getFirstWriteOffset() {
+    return retention.getFirstWriteOffset();
+  }
+
   /** Returns the first offset of an open transaction, or else the log end offset. */
   public long getLastStableOffset() {
     return state.getLastStableOffset();
@@ -121,6 +126,12 @@ public final class Partition {
   public @Nullable KeyedLog getKeyedLog() {
     PartitionLeader activeLeader = getLeader();
     return activeLeader == null ? null : new KeyedLog(activeLeader, state);
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable PartitionCleaner getCleaner() {
+    PartitionLeader activeLeader = getLeader();
+    return activeLeader == null ? null : activeLeader.cleaner;
   }
 
   /** Returns the replica, for status reports. Only the partition may append to it. */
@@ -172,6 +183,10 @@ public final class Partition {
     return writeFinder;
   }
 
+  SegmentHeads getSegmentHeads() {
+    return segmentHeads;
+  }
+
   PartitionState getState() {
     return state;
   }
@@ -193,8 +208,12 @@ public final class Partition {
   }
 
   /** A leader was appointed by current metadata, so it has its topic's settings. */
+  public TopicConfig getTopicConfig() {
+    return Objects.requireNonNull(topicConfig);
+  }
+
   public int getMaxBatchBytes(boolean isNative) {
-    return isNative ? maxNativeBatchBytes : Objects.requireNonNull(topicConfig).maxMessageBytes();
+    return isNative ? maxNativeBatchBytes : getTopicConfig().maxMessageBytes();
   }
 
   void runMaintenance(long nowNanos) {
@@ -205,6 +224,7 @@ public final class Partition {
     idempotentExpiration.sampleOffset(nowNanos, state.getNextOffset());
     PartitionLeader activeLeader = getLeader();
     if (activeLeader != null) {
+      activeLeader.cleaner.runMaintenance(getTopicConfig());
       activeLeader.sweepProducers(
           nowNanos, idempotentExpiration.getExpiredOffset(state.sequences.getSize()));
     }
@@ -330,6 +350,9 @@ public final class Partition {
     public void applyEntry(long index, long term, byte[] payload) {
       if (ControlEntry.isControlEntry(payload)) {
         applyControlEntry(term, ControlEntry.decodeEntry(payload));
+        if (leader != null) {
+          leader.cleaner.completeEntry(index);
+        }
       } else {
         applyWrite(index, term, new WriteEntry(payload));
       }

@@ -21,6 +21,7 @@ final class PartitionLeader {
 
   final PartitionDeferrals deferrals;
   final WriteLocator locator;
+  final PartitionCleaner cleaner;
   private final BrokerContext context;
   private final Replica replica;
   private final Partition partition;
@@ -61,6 +62,7 @@ final class PartitionLeader {
     this.inheritedEndOffset = nextOffset;
     this.deferrals = new PartitionDeferrals(context, partition, this, state);
     this.locator = new WriteLocator(context, partition, this);
+    this.cleaner = new PartitionCleaner(context, partition, this);
     // A random phase spreads the sweeps of partitions that gained their leaders together.
     long recheckNanos = context.config().producerRecheckInterval().toNanos();
     this.nextProducerSweepNanos =
@@ -236,9 +238,7 @@ final class PartitionLeader {
           if (error == ErrorCode.NONE) {
             deferrals.votes.runAfterVote(
                 request.transactionId(),
-                () ->
-                    DuplicateWrites.answerDuplicate(
-                        partition.getWriteFinder(), request, sequence, previous));
+                () -> DuplicateWrites.answerDuplicate(partition, request, sequence, previous));
           } else {
             request.refuse(error);
           }
@@ -396,6 +396,7 @@ final class PartitionLeader {
     isClosed = true;
     deferrals.close(error);
     locator.close(error);
+    cleaner.close();
     while (!pendingWrites.isEmpty()) {
       pendingWrites.removeFirst().callback().onComplete(error, WriteCallback.UNKNOWN_OFFSET);
     }

@@ -23,6 +23,8 @@ public final class PartitionReader {
   private static final int MIN_DISK_READ_BYTES = 64 << 10;
   private static final int SCAN_READ_BYTES = 256 << 10;
 
+  final CompactedReader compactedReader;
+
   private final Partition partition;
   private final Replica replica;
   private final SegmentHeads segmentHeads;
@@ -42,6 +44,7 @@ public final class PartitionReader {
     this.partition = partition;
     this.replica = replica;
     this.segmentHeads = segmentHeads;
+    this.compactedReader = new CompactedReader(partition);
   }
 
   /** Reads from memory only. Returns null if the read needs the disk. */
@@ -56,7 +59,9 @@ public final class PartitionReader {
       return ReadResult.createEmpty(Status.OK, offset);
     }
     AbortedRange range = getRecentAbortedRange();
-    return range.containsOffset(offset) ? collectCachedBatches(offset, maxBytes, range) : null;
+    return range.containsOffset(offset) && !isCompacted(offset)
+        ? collectCachedBatches(offset, maxBytes, range)
+        : null;
   }
 
   /** Reads from memory if possible, and otherwise from disk without blocking the event loop. */
@@ -81,13 +86,20 @@ public final class PartitionReader {
       callback.accept(TimestampOffset.createAbsent(Status.OK));
       return;
     }
+    CompactedLog compactedLog = partition.getState().compactedLog;
+    long chunkOffset = compactedLog.findOffsetByTimestamp(timestamp);
+    if (chunkOffset >= 0) {
+      new TimestampScan(timestamp, endOffset, callback).scanFrom(chunkOffset);
+      return;
+    }
     Consumer<@Nullable List<WriteEntry>> onWrites =
         writes -> {
           if (writes == null) {
             callback.accept(TimestampOffset.createAbsent(Status.UNAVAILABLE));
           } else {
             long offset = writes.isEmpty() ? endOffset : writes.get(0).getBaseOffset();
-            new TimestampScan(timestamp, endOffset, callback).scanFrom(offset);
+            new TimestampScan(timestamp, endOffset, callback)
+                .scanFrom(Math.max(offset, compactedLog.getEndOffset()));
           }
         };
     replica
@@ -134,6 +146,10 @@ public final class PartitionReader {
         });
   }
 
+  private boolean isCompacted(long offset) {
+    return partition.getState().compactedLog.containsOffset(offset);
+  }
+
   private AbortedRange getRecentAbortedRange() {
     return new AbortedRange(partition.getState().abortedBatches, partition.getLastStableOffset());
   }
@@ -154,6 +170,13 @@ public final class PartitionReader {
   }
 
   private void readStoredEntries(long offset, int maxBytes, Consumer<ReadResult> callback) {
+    if (isCompacted(offset)) {
+      compactedReader.readPage(
+          offset,
+          page ->
+              callback.accept(page == null ? createFailure(offset) : page.toReadResult(maxBytes)));
+      return;
+    }
     int readBytes = Math.max(maxBytes, MIN_DISK_READ_BYTES);
     Consumer<@Nullable List<WriteEntry>> onWrites =
         writes -> {
@@ -295,7 +318,7 @@ public final class PartitionReader {
           continue;
         }
         for (var record : MemoryRecords.readableRecords(batch).records()) {
-          if (record.timestamp() >= timestamp) {
+          if (record.timestamp() >= timestamp && record.offset() >= partition.getLogStartOffset()) {
             int leaderEpoch = batch.getInt(RecordBatches.LEADER_EPOCH);
             callback.accept(
                 new TimestampOffset(Status.OK, record.offset(), record.timestamp(), leaderEpoch));

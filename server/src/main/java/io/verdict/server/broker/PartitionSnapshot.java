@@ -66,6 +66,20 @@ sealed interface PartitionSnapshot {
    */
   record TransactionDetail(int timeoutMillis, int deferredBatchCount) {}
 
+  /** The format of a partition whose records have been compacted, or deleted on request. */
+  @Tag(3)
+  record Version3(Version2 uncompacted, CompactedLog.Stored compactedLog)
+      implements PartitionSnapshot {
+    @Override
+    public Version1 base() {
+      return uncompacted.base();
+    }
+  }
+
+  default CompactedLog.Stored compactedLog() {
+    return CompactedLog.Stored.EMPTY;
+  }
+
   /** Returns the part that all formats share. */
   Version1 base();
 

@@ -23,6 +23,7 @@ final class PartitionState {
   final SequenceTable sequences;
   final AbortedBatches abortedBatches;
   final KeyedRecords keyedRecords;
+  final CompactedLog compactedLog;
 
   /** By first offset. The first one holds the last stable offset. */
   private final Map<TransactionId, PartitionTransaction> openTransactions = new LinkedHashMap<>();
@@ -52,6 +53,10 @@ final class PartitionState {
    */
   PartitionState(byte[] snapshotData, long nowNanos, long fallbackTimeoutNanos) {
     PartitionSnapshot decoded = PartitionSnapshot.decodeSnapshot(snapshotData);
+    compactedLog = new CompactedLog(decoded.compactedLog(), nowNanos);
+    if (decoded instanceof PartitionSnapshot.Version3 version3) {
+      decoded = version3.uncompacted();
+    }
     PartitionSnapshot.Version1 snapshot = decoded.base();
     usesSnapshotVersion2 = decoded instanceof PartitionSnapshot.Version2;
     nextOffset = snapshot.nextOffset();
@@ -102,11 +107,14 @@ final class PartitionState {
             hasExpiredProducers,
             keyedRecords.listRecords(),
             keyedRecords.listUnstableWrites().stream().map(WriteEntry::getPayload).toList());
-    return PartitionSnapshot.CODEC.encode(
-        usesSnapshotVersion2
-            ? new PartitionSnapshot.Version2(
-                base, transactions.stream().map(PartitionTransaction::toStoredDetail).toList())
-            : base);
+    PartitionSnapshot.Version2 version2 =
+        new PartitionSnapshot.Version2(
+            base, transactions.stream().map(PartitionTransaction::toStoredDetail).toList());
+    if (compactedLog.getEndOffset() > 0) {
+      return PartitionSnapshot.CODEC.encode(
+          new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm()));
+    }
+    return PartitionSnapshot.CODEC.encode(usesSnapshotVersion2 ? version2 : base);
   }
 
   /**
@@ -253,6 +261,10 @@ final class PartitionState {
     if (entry instanceof ControlEntry.Markers markers) {
       markers.committed().forEach(id -> applyMarker(id, /* committed= */ true));
       markers.aborted().forEach(id -> applyMarker(id, /* committed= */ false));
+    } else if (entry instanceof ControlEntry.CompactedRecords records) {
+      compactedLog.applyChunk(records, nowNanos);
+    } else if (entry instanceof ControlEntry.DeleteRecords deletion) {
+      compactedLog.applyDeletion(deletion, nowNanos);
     } else if (entry instanceof ControlEntry.RemainingTimeout timeout) {
       PartitionTransaction transaction = findTransaction(timeout.transactionId());
       if (transaction != null) {

@@ -1,13 +1,17 @@
 package io.verdict.server.broker;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The layout and validation of Kafka's v2 record batch. */
 public final class RecordBatches {
   public static final String CHECKSUM_MISMATCH = "Batch does not match its checksum";
+
+  public static final String MISSING_KEY = "A record in a compacted topic must have a key";
 
   static final int BASE_OFFSET = 0;
   static final int LENGTH = 8;
@@ -117,6 +123,24 @@ public final class RecordBatches {
     return first.getInt(RECORD_COUNT) == second.getInt(RECORD_COUNT)
         && (sliceChecksummedBytes(first).equals(sliceChecksummedBytes(second))
             || Iterables.elementsEqual(listContents(first), listContents(second)));
+  }
+
+  static RecordBatch wrapBatch(byte[] batch) {
+    return MemoryRecords.readableRecords(ByteBuffer.wrap(batch)).firstBatch();
+  }
+
+  /** Decodes the records of a valid batch one at a time. */
+  static void visitRecords(byte[] batch, Consumer<Record> visitor) {
+    try (var records = wrapBatch(batch).streamingIterator(BufferSupplier.NO_CACHING)) {
+      records.forEachRemaining(visitor);
+    }
+  }
+
+  /** Requires a valid batch. */
+  public static boolean hasRecordWithoutKey(byte[] batch) {
+    try (var records = wrapBatch(batch).streamingIterator(BufferSupplier.NO_CACHING)) {
+      return !Iterators.all(records, Record::hasKey);
+    }
   }
 
   private static ByteBuffer sliceChecksummedBytes(ByteBuffer batch) {

@@ -16,7 +16,7 @@ final class Retention {
   private final Partition partition;
   private final Replica replica;
   private final SegmentHeads segmentHeads;
-  private long logStartOffset;
+  private long firstWriteOffset;
   private long lastSegmentBaseIndex = -1;
   private long lastSegmentStartMillis;
 
@@ -32,13 +32,21 @@ final class Retention {
   }
 
   long getLogStartOffset() {
-    return logStartOffset;
+    CompactedLog compactedLog = partition.getState().compactedLog;
+    return firstWriteOffset > compactedLog.getEndOffset()
+        ? firstWriteOffset
+        : compactedLog.getStartOffset();
+  }
+
+  long getFirstWriteOffset() {
+    return firstWriteOffset;
   }
 
   void loadLogStartOffset() {
     if (!partition.isDeleted()) {
       readHead(
-          replica.getLog().getSegments().get(0), head -> advanceLogStartOffset(head.baseOffset()));
+          replica.getLog().getSegments().get(0),
+          head -> advanceFirstWriteOffset(head.baseOffset()));
     }
   }
 
@@ -61,14 +69,17 @@ final class Retention {
           }
         });
 
-    long retentionBytes = config.retentionBytes();
+    if (config.isCompacted() || partition.getState().compactedLog.hasChunks()) {
+      // A segment's size and age do not describe the chunks in it, so the leader expires records.
+      deleteSegments(segments, 1, 0);
+      return;
+    }
     long remainingBytes = segments.stream().mapToLong(Segment::sizeBytes).sum();
     int excessCount = 0;
     for (Segment segment : segments.subList(0, segments.size() - 1)) {
       remainingBytes -= segment.sizeBytes();
-      boolean exceedsSize = retentionBytes >= 0 && remainingBytes >= retentionBytes;
-      if (!exceedsSize
-          && !isExpired(segment.ageMillis(), config)
+      if (!config.reachesRetentionSize(remainingBytes)
+          && !config.isExpired(segment.ageMillis())
           && segment.lastIndex() > peerBaseIndex) {
         queryPeersIfOverdue(segments.get(excessCount + 1), nowMillis, wallClockMillis, config);
         break;
@@ -91,7 +102,7 @@ final class Retention {
     readHead(
         nextSegment,
         head -> {
-          if (isExpired(wallClockMillis - head.maxTimestamp(), config)) {
+          if (config.isExpired(wallClockMillis - head.maxTimestamp())) {
             nextPeerQueryMillis =
                 nowMillis
                     + Math.max(
@@ -113,12 +124,16 @@ final class Retention {
     long startAgeMillis = nowMillis - lastSegmentStartMillis;
     return lastSegment.sizeBytes() >= config.segmentBytes()
         || startAgeMillis > config.segmentMillis()
-        || isExpired(Math.max(startAgeMillis, lastSegment.ageMillis()), config);
+        || config.isExpired(Math.max(startAgeMillis, lastSegment.ageMillis()));
   }
 
-  /** Deletes the segments before {@code index}, then before each index up to {@code lastIndex}. */
+  /**
+   * Deletes the segments before {@code index}, then before each index up to {@code lastIndex}, and
+   * then those that the compacted log has replaced.
+   */
   private void deleteSegments(List<Segment> segments, int index, int lastIndex) {
-    if (index > lastIndex) {
+    if (index == segments.size()
+        || (index > lastIndex && partition.getState().compactedLog.getEndOffset() == 0)) {
       return;
     }
     Segment firstRetained = segments.get(index);
@@ -133,16 +148,21 @@ final class Retention {
             if (head.baseOffset() > partition.getState().getFirstUnmarkedOffset()) {
               return;
             }
-            advanceLogStartOffset(head.baseOffset());
+            CompactedLog compactedLog = partition.getState().compactedLog;
+            if ((index > lastIndex && head.baseOffset() > compactedLog.getEndOffset())
+                || compactedLog.hasChunkThrough(firstRetained.baseIndex())) {
+              return;
+            }
+            advanceFirstWriteOffset(head.baseOffset());
             replica.getLog().deleteSegmentsThrough(firstRetained.baseIndex());
           }
           deleteSegments(segments, index + 1, lastIndex);
         });
   }
 
-  private void advanceLogStartOffset(long offset) {
-    if (offset > logStartOffset) {
-      logStartOffset = offset;
+  private void advanceFirstWriteOffset(long offset) {
+    if (offset > firstWriteOffset) {
+      firstWriteOffset = offset;
       partition.getState().trimLeaderEpochs(offset);
     }
   }
@@ -156,9 +176,5 @@ final class Retention {
             callback.accept(head);
           }
         });
-  }
-
-  private static boolean isExpired(long ageMillis, TopicConfig config) {
-    return config.retentionMillis() >= 0 && ageMillis > config.retentionMillis();
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ final class SegmentHeads {
   private boolean isClosed;
 
   /** A summary of a head. No value decreases from one segment to the next. */
-  record Head(long baseOffset, long firstUnmarkedOffset, long maxTimestamp) {}
+  record Head(
+      long baseOffset, long firstUnmarkedOffset, long maxTimestamp, long appendedChunkBytes) {}
 
   /** Aborted batches, complete from their start offset up to {@code endOffset}. */
   record AbortedRange(AbortedBatches batches, long endOffset) {
@@ -52,13 +54,32 @@ final class SegmentHeads {
           if (snapshot != null) {
             head =
                 new Head(
-                    snapshot.nextOffset(),
-                    snapshot.getFirstUnmarkedOffset(),
-                    snapshot.maxTimestamp());
+                    snapshot.base().nextOffset(),
+                    snapshot.base().getFirstUnmarkedOffset(),
+                    snapshot.base().maxTimestamp(),
+                    snapshot.compactedLog().appendedBytes());
             headsByBaseIndex.put(baseIndex, head);
           }
           callback.accept(head);
         });
+  }
+
+  /** Reports the heads of {@code segments}, or null if one cannot be read. */
+  void readHeads(List<Segment> segments, Consumer<@Nullable List<Head>> callback) {
+    NavigableMap<Long, Head> heads = new TreeMap<>();
+    MutableInteger pendingCount = new MutableInteger(segments.size());
+    for (Segment segment : segments) {
+      readHead(
+          segment.baseIndex(),
+          head -> {
+            if (head != null) {
+              heads.put(segment.baseIndex(), head);
+            }
+            if (pendingCount.decrementAndGet() == 0) {
+              callback.accept(heads.size() == segments.size() ? List.copyOf(heads.values()) : null);
+            }
+          });
+    }
   }
 
   /** Reports the range that contains {@code offset}, or null if it cannot be read. */
@@ -96,24 +117,22 @@ final class SegmentHeads {
         });
   }
 
-  private @Nullable AbortedRange cacheRange(
-      PartitionSnapshot.@Nullable Version1 snapshot, long offset) {
+  private @Nullable AbortedRange cacheRange(@Nullable PartitionSnapshot snapshot, long offset) {
     if (snapshot == null) {
       return null;
     }
     AbortedRange range =
-        new AbortedRange(snapshot.decodeAbortedBatches(), snapshot.getFirstUnmarkedOffset());
+        new AbortedRange(
+            snapshot.base().decodeAbortedBatches(), snapshot.base().getFirstUnmarkedOffset());
     cachedRange = range;
     isCachedRangeUsed = true;
     return range.containsOffset(offset) ? range : null;
   }
 
-  private void readSnapshot(
-      long baseIndex, Consumer<PartitionSnapshot.@Nullable Version1> callback) {
+  private void readSnapshot(long baseIndex, Consumer<@Nullable PartitionSnapshot> callback) {
     readState(
         baseIndex,
-        data ->
-            callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data).base()));
+        data -> callback.accept(data == null ? null : PartitionSnapshot.decodeSnapshot(data)));
   }
 
   private void readState(long baseIndex, Consumer<byte @Nullable []> callback) {

@@ -86,7 +86,7 @@ final class WriteFinder {
     long endOffset =
         Math.min(
             maxEndOffset, searches.stream().mapToLong(search -> search.endOffset).max().orElse(0));
-    long startOffset = Math.max(partition.getLogStartOffset(), endOffset - offsetCount);
+    long startOffset = Math.max(partition.getFirstWriteOffset(), endOffset - offsetCount);
     if (startOffset >= endOffset) {
       endPass(searches, /* isComplete= */ true);
       return;

@@ -227,6 +227,11 @@ public final class WriteHandler {
       error = ErrorCode.LIMIT_EXCEEDED;
     } else {
       String defect = RecordBatches.validateBatch(batch);
+      if (defect == null
+          && partition.getTopicConfig().isCompacted()
+          && RecordBatches.hasRecordWithoutKey(batch)) {
+        defect = RecordBatches.MISSING_KEY;
+      }
       if (defect == null) {
         return partition;
       }

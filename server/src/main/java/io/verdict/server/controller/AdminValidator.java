@@ -24,6 +24,7 @@ import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Versions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,7 @@ final class AdminValidator {
     } else if (operation instanceof ConfigureTopic configure) {
       TopicMetadata topic = requireTopic(configure.name());
       Map<String, String> configs =
-          mergeConfigs(topic.configs(), configure.removedKeys(), configure.configs());
+          mergeConfigs(topic.name(), topic.configs(), configure.removedKeys(), configure.configs());
       return List.of(
           new SetTopic(
               new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
@@ -123,7 +124,8 @@ final class AdminValidator {
     }
     checkReplicationFactor(replicationFactor);
     checkLimit("topics in the cluster", metadata.getTopics().size() + 1L, MAX_TOPIC_COUNT);
-    Map<String, String> configs = mergeConfigs(Map.of(), List.of(), request.configs());
+    Map<String, String> configs =
+        mergeConfigs(request.name(), Map.of(), List.of(), request.configs());
     UUID topicId = new UUID(random.nextLong(), random.nextLong());
     return addPartitions(
         new TopicMetadata(topicId, request.name(), new int[0], configs),
@@ -264,13 +266,24 @@ final class AdminValidator {
     return replicaCounts;
   }
 
-  private static Map<String, String> mergeConfigs(
-      Map<String, String> current, List<String> removedKeys, Map<String, String> added)
+  private Map<String, String> mergeConfigs(
+      String topicName,
+      Map<String, String> current,
+      List<String> removedKeys,
+      Map<String, String> added)
       throws Rejection {
     try {
       Map<String, String> configs = TopicConfig.removeKeys(current, removedKeys);
       configs.putAll(TopicConfig.normalizeConfigs(added));
-      TopicConfig.parse(configs);
+      if (TopicConfig.parse(configs).isCompacted() && topicName.equals(OffsetsTopic.NAME)) {
+        throw createInvalidRequest(
+            "Topic '" + topicName + "' always keeps its latest records; omit cleanup.policy");
+      }
+      if (TopicConfig.hasCompactionSettings(configs)
+          && metadata.getClusterVersion() < Versions.V2) {
+        throw createInvalidRequest(
+            "Compaction settings need cluster version 2; upgrade every node");
+      }
       return configs;
     } catch (IllegalArgumentException e) {
       throw createInvalidRequest(String.valueOf(e.getMessage()));

@@ -88,6 +88,7 @@ final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequestD
       case "cleanup.policy" -> ConfigType.LIST;
       case "compression.type", "message.timestamp.type" -> ConfigType.STRING;
       case "max.message.bytes", "min.insync.replicas", "segment.bytes" -> ConfigType.INT;
+      case "min.cleanable.dirty.ratio" -> ConfigType.DOUBLE;
       case "unclean.leader.election.enable" -> ConfigType.BOOLEAN;
       default -> ConfigType.LONG;
     };

@@ -8,6 +8,8 @@ import io.verdict.protocol.security.Authenticator;
 import io.verdict.server.security.Authorizer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -41,6 +43,10 @@ public final class KafkaConnection {
 
   final KafkaLoop loop;
   final ObservedEpochs observedEpochs;
+
+  /** What DeleteRecords requests for offset -1 have found, by group id, until they are repeated. */
+  final Map<Integer, Long> observedHighWatermarks = new HashMap<>();
+
   private final SendTimeBounds sendTime;
   private final KafkaTransport transport;
   private final MemoryBudget requestBudget;

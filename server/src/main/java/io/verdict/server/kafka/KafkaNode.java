@@ -96,6 +96,7 @@ public final class KafkaNode {
     loop.registerHandler(
         ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, new DescribeTransactionsHandler(loop));
     loop.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 0, new ListTransactionsHandler(loop));
+    loop.registerHandler(ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(loop));
     loop.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, new DescribeProducersHandler(loop));
   }
 

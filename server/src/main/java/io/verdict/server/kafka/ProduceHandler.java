@@ -10,7 +10,6 @@ import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.RecordBatches;
 import io.verdict.server.broker.WriteCallback;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -181,17 +180,23 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
               ? new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended")
               : new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
       case OUT_OF_ORDER_WRITE -> new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
-      case INVALID_REQUEST -> convertInvalidBatch(batch);
+      case INVALID_REQUEST -> convertInvalidBatch(owner.getPartition(groupId), batch);
       default -> new Result(Errors.UNKNOWN_SERVER_ERROR, error.name());
     };
   }
 
   /** A client resends a batch after CORRUPT_MESSAGE, which repairs damage in transit. */
-  private static Result convertInvalidBatch(byte[] batch) {
-    String defect =
-        Objects.requireNonNullElse(
-            RecordBatches.validateBatch(batch),
-            "The batch has an invalid producer id, epoch or sequence");
+  private static Result convertInvalidBatch(@Nullable Partition partition, byte[] batch) {
+    String defect = RecordBatches.validateBatch(batch);
+    if (defect == null) {
+      defect =
+          partition != null
+                  && partition.isLeader()
+                  && partition.getTopicConfig().isCompacted()
+                  && RecordBatches.hasRecordWithoutKey(batch)
+              ? RecordBatches.MISSING_KEY
+              : "The batch has an invalid producer id, epoch or sequence";
+    }
     return new Result(
         defect.equals(RecordBatches.CHECKSUM_MISMATCH)
             ? Errors.CORRUPT_MESSAGE

@@ -10,6 +10,8 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -51,6 +53,10 @@ final class RequestDenial {
         CreatePartitionsResponseData::results);
     addBatchedApi(
         ApiKeys.CREATE_TOPICS, CreateTopicsRequestData::topics, CreateTopicsResponseData::topics);
+    addBatchedApi(
+        ApiKeys.DELETE_RECORDS,
+        DeleteRecordsRequestData::topics,
+        DeleteRecordsResponseData::topics);
     addBatchedApi(
         ApiKeys.DELETE_TOPICS,
         DeleteTopicsRequestData::topicNames,

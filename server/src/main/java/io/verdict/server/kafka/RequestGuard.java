@@ -27,6 +27,7 @@ import java.util.function.Function;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
@@ -96,6 +97,9 @@ public final class RequestGuard {
     addRule(
         new DeleteTopicsRequestData(),
         (guard, data) -> guard.checkTopics(DELETE, data.topicNames(), name -> name));
+    addRule(
+        new DeleteRecordsRequestData(),
+        (guard, data) -> guard.checkTopics(DELETE, data.topics(), topic -> topic.name()));
     addRule(
         new CreateTopicsRequestData(),
         (guard, data) ->

@@ -94,7 +94,7 @@ public final class Node {
                     environment.disk(), environment.workers(), loops, components.storage()));
     witnesses = new WitnessStore(environment.disk());
     identityWorker = environment.workers().createWorker("identity");
-    brokerNode = new BrokerNode(loops.size(), components.broker());
+    brokerNode = new BrokerNode(loops.size(), components.broker(), environment.workers());
     kafkaNode = new KafkaNode(loops.size(), Runtime.getRuntime().maxMemory() / 8);
     groupNode = new GroupNode(loops.size(), environment.workers());
     nodeLoops = new AtomicReferenceArray<>(loops.size());

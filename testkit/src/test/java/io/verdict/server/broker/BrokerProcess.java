@@ -140,7 +140,7 @@ final class BrokerProcess {
                     storage.getLogStore(0),
                     (connection, position) -> {},
                     RaftConfig.DEFAULT);
-            broker = new BrokerNode(1, BrokerConfig.DEFAULT).startBroker(context, host);
+            broker = new BrokerNode(1, BrokerConfig.DEFAULT, process).startBroker(context, host);
           });
       process.listen(getAddress(nodeId), loopIndex -> dispatcher);
     }

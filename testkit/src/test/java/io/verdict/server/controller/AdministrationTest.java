@@ -112,9 +112,9 @@ class AdministrationTest {
         cluster, new CreateTopic("a", 1, 4, Map.of()), ErrorCode.NOT_ENOUGH_BROKERS, "there are 3");
     assertRejected(
         cluster,
-        new CreateTopic("a", 1, 3, Map.of("cleanup.policy", "compact")),
+        new CreateTopic("a", 1, 3, Map.of("cleanup.policy", "archive")),
         invalid,
-        "compact");
+        "archive");
     assertRejected(
         cluster,
         new ConfigureTopic("orders", Map.of("retention.ms", "1h"), List.of()),

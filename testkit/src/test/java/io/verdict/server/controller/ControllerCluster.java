@@ -178,7 +178,7 @@ final class ControllerCluster {
     List<ReplicaId> voters = CONTROLLER_IDS.stream().map(id -> new ReplicaId(id, id)).toList();
     int nodeId = identity.nodeId();
     if (!CONTROLLER_IDS.contains(nodeId)) {
-      new Broker(context, host, BrokerConfig.DEFAULT);
+      new Broker(context, host, BrokerConfig.DEFAULT, /* compactionWorker= */ task -> {});
       new PartitionReporter(context, host::getReplica);
       new ServiceReporter(context, host.getPeerMonitor(), store);
       if (loopIndex == 0) {

@@ -1,0 +1,64 @@
+package io.verdict.server.broker;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.verdict.protocol.codec.Codec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The remainder of a committed batch after compaction.
+ *
+ * @param appendMillis a log time at which the batch had been written
+ * @param tombstoneMillis the log time of its first compaction, or {@link CompactedLog#NO_TOMBSTONE}
+ * @param producerId Kafka's id of its idempotent, non-transactional producer, or -1
+ * @param digest identifies the original batch while its producer may retry it; otherwise empty
+ * @param records a Kafka batch with the original offset range, or empty if no record survives
+ */
+record CompactedBatch(
+    long baseOffset,
+    long endOffset,
+    long appendMillis,
+    long tombstoneMillis,
+    long producerId,
+    byte[] digest,
+    byte[] records) {
+  private static final int DIGEST_BYTES = 16;
+
+  /** The contents of a chunk, in offset order. */
+  record Sequence(List<CompactedBatch> batches) {
+    static final Codec<Sequence> CODEC = Codec.of(Sequence.class);
+  }
+
+  /** Hashes the producer, the sequence, and what {@link RecordBatches#haveSameRecords} compares. */
+  static byte[] computeDigest(byte[] records) {
+    RecordBatch batch = RecordBatches.wrapBatch(records);
+    Hasher hasher = Hashing.sha256().newHasher();
+    hasher.putLong(batch.producerId()).putShort(batch.producerEpoch()).putInt(batch.baseSequence());
+    RecordBatches.visitRecords(
+        records,
+        record -> {
+          hashField(hasher, record.key());
+          hashField(hasher, record.value());
+          hasher.putInt(record.headers().length);
+          for (Header header : record.headers()) {
+            hasher.putInt(header.key().length()).putUnencodedChars(header.key());
+            hashField(hasher, Utils.wrapNullable(header.value()));
+          }
+        });
+    return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_BYTES);
+  }
+
+  private static void hashField(Hasher hasher, @Nullable ByteBuffer field) {
+    if (field == null) {
+      hasher.putInt(-1);
+    } else {
+      hasher.putInt(field.remaining()).putBytes(field);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.server.broker.CompactedLog.Chunk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the chunks of a partition's {@link CompactedLog}. */
+final class CompactedReader {
+  private final Partition partition;
+  private boolean isSearching;
+
+  /** Batches in offset order, and the offset at which the next read continues. */
+  record Page(List<CompactedBatch> batches, long nextOffset) {
+    /** Returns at least one batch with records, if there is one. */
+    ReadResult toReadResult(int maxBytes) {
+      List<ByteBuffer> buffers = new ArrayList<>();
+      int sizeBytes = 0;
+      for (CompactedBatch batch : batches) {
+        int batchBytes = batch.records().length;
+        if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
+          return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, batch.baseOffset());
+        }
+        if (batchBytes > 0) {
+          buffers.add(ByteBuffer.wrap(batch.records()));
+          sizeBytes += batchBytes;
+        }
+      }
+      return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, nextOffset);
+    }
+  }
+
+  CompactedReader(Partition partition) {
+    this.partition = partition;
+  }
+
+  /** Reads from {@code offset} to the end of its chunk. Reports null if the read fails. */
+  void readPage(long offset, Consumer<@Nullable Page> callback) {
+    CompactedLog log = partition.getState().compactedLog;
+    if (partition.isDeleted() || !log.containsOffset(offset)) {
+      callback.accept(null);
+      return;
+    }
+    Chunk chunk = log.getChunk(offset);
+    partition
+        .getReplica()
+        .getLog()
+        .readEntries(
+            chunk.index(),
+            /* maxBytes= */ 1,
+            range ->
+                callback.accept(
+                    range == null || partition.isDeleted()
+                        ? null
+                        : decodePage(range.entries().get(0).payload(), offset)));
+  }
+
+  private static Page decodePage(byte[] payload, long offset) {
+    var entry = (ControlEntry.CompactedRecords) ControlEntry.decodeEntry(payload);
+    return new Page(
+        CompactedBatch.Sequence.CODEC.decode(entry.batches()).batches().stream()
+            .filter(batch -> batch.endOffset() > offset)
+            .toList(),
+        entry.chunk().endOffset());
+  }
+
+  /**
+   * Answers a retried batch whose original write is deleted, from the digests in the chunks.
+   *
+   * @param lastBaseOffset the offset of the producer's last batch
+   */
+  void answerDuplicate(WriteRequest request, long lastBaseOffset) {
+    if (isSearching) {
+      request.refuse(ErrorCode.OVERLOADED);
+      return;
+    }
+    isSearching = true;
+    findDigest(
+        CompactedBatch.computeDigest(request.batch()),
+        Math.min(lastBaseOffset, partition.getState().compactedLog.getEndOffset() - 1),
+        (error, baseOffset) -> {
+          isSearching = false;
+          request.callback().onComplete(error, baseOffset);
+        });
+  }
+
+  private void findDigest(byte[] digest, long lastOffset, WriteCallback callback) {
+    CompactedLog log = partition.getState().compactedLog;
+    if (!log.containsOffset(lastOffset)) {
+      callback.onComplete(ErrorCode.OUT_OF_ORDER_WRITE, WriteCallback.UNKNOWN_OFFSET);
+      return;
+    }
+    long startOffset = log.getChunkStartOffset(lastOffset);
+    readPage(
+        startOffset,
+        page -> {
+          if (page == null) {
+            callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
+            return;
+          }
+          page.batches().stream()
+              .filter(batch -> Arrays.equals(batch.digest(), digest))
+              .findFirst()
+              .ifPresentOrElse(
+                  batch -> callback.onComplete(ErrorCode.NONE, batch.baseOffset()),
+                  () -> findDigest(digest, startOffset - 1, callback));
+        });
+  }
+}

@@ -1,0 +1,145 @@
+package io.verdict.server.broker;
+
+import static io.verdict.server.broker.CompactedLog.NO_TOMBSTONE;
+
+import com.google.common.collect.EvictingQueue;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which records survive one compaction pass. It runs on the compaction worker. */
+final class CompactionFilter {
+  /** The protocol's limit on an idempotent producer's unacknowledged batches per partition. */
+  private static final int RETRIABLE_BATCH_COUNT = 5;
+
+  /** Fits a table of 24 MiB. */
+  private static final int MAX_KEY_COUNT = 700_000;
+
+  private static final byte[] EMPTY = {};
+
+  private final long startOffset;
+  private final long dirtyOffset;
+  private final Set<Long> producerIds;
+  private final LatestOffsets latestOffsets = new LatestOffsets();
+  private final Map<Long, Queue<Long>> retriableOffsetsByProducer = new HashMap<>();
+
+  /**
+   * Creates the filter of a pass from the log start offset {@code startOffset}.
+   *
+   * @param dirtyOffset the first offset that no pass has compacted
+   * @param producerIds the idempotent producers that have sequence state
+   */
+  CompactionFilter(long startOffset, long dirtyOffset, Set<Long> producerIds) {
+    this.startOffset = startOffset;
+    this.dirtyOffset = dirtyOffset;
+    this.producerIds = producerIds;
+  }
+
+  boolean isFull() {
+    return latestOffsets.getKeyCount() >= MAX_KEY_COUNT;
+  }
+
+  /** Must receive all batches of the pass, in offset order, before any is filtered. */
+  void indexBatch(CompactedBatch batch) {
+    if (producerIds.contains(batch.producerId())) {
+      retriableOffsetsByProducer
+          .computeIfAbsent(batch.producerId(), id -> EvictingQueue.create(RETRIABLE_BATCH_COUNT))
+          .add(batch.baseOffset());
+    }
+    if (batch.endOffset() > dirtyOffset) {
+      RecordBatches.visitRecords(
+          batch.records(),
+          record -> {
+            if (record.hasKey()) {
+              latestOffsets.putOffset(record.key(), record.offset());
+            }
+          });
+    }
+  }
+
+  /** Returns the remainder of {@code batch} at the log time {@code timeMillis}, or null. */
+  @Nullable CompactedBatch filterBatch(
+      CompactedBatch batch, long timeMillis, long deleteRetentionMillis) {
+    long tombstoneMillis = Math.min(batch.tombstoneMillis(), timeMillis);
+    boolean retainsTombstones = timeMillis - tombstoneMillis <= deleteRetentionMillis;
+    BitSet survivors = new BitSet();
+    BitSet tombstones = new BitSet();
+    if (batch.records().length > 0) {
+      RecordBatches.visitRecords(
+          batch.records(),
+          record -> {
+            int index = (int) (record.offset() - batch.baseOffset());
+            // A record without a key precedes the topic's compaction, and nothing supersedes it.
+            tombstones.set(index, record.hasKey() && !record.hasValue());
+            survivors.set(
+                index,
+                record.offset() >= startOffset
+                    && (retainsTombstones || !tombstones.get(index))
+                    && !(record.hasKey()
+                        && latestOffsets.getOffset(record.key()) > record.offset()));
+          });
+    }
+    byte[] digest = getDigestIfRetriable(batch);
+    if (survivors.isEmpty() && digest.length == 0) {
+      return null;
+    }
+    return new CompactedBatch(
+        batch.baseOffset(),
+        batch.endOffset(),
+        batch.appendMillis(),
+        survivors.intersects(tombstones) ? tombstoneMillis : NO_TOMBSTONE,
+        digest.length == 0 ? RecordBatch.NO_PRODUCER_ID : batch.producerId(),
+        digest,
+        survivors.isEmpty() ? EMPTY : copyRecords(batch.records(), survivors));
+  }
+
+  private byte[] getDigestIfRetriable(CompactedBatch batch) {
+    Queue<Long> offsets = retriableOffsetsByProducer.get(batch.producerId());
+    if (offsets == null || !offsets.contains(batch.baseOffset())) {
+      return EMPTY;
+    }
+    return batch.endOffset() > dirtyOffset
+        ? CompactedBatch.computeDigest(batch.records())
+        : batch.digest();
+  }
+
+  /** Returns a batch with the same header and offset range, and only the selected offset deltas. */
+  private static byte[] copyRecords(byte[] records, BitSet offsetDeltas) {
+    if (offsetDeltas.cardinality() == RecordBatches.getRecordCount(records)) {
+      return records;
+    }
+    RecordBatch batch = RecordBatches.wrapBatch(records);
+    try (MemoryRecordsBuilder builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(records.length),
+            batch.magic(),
+            Compression.of(batch.compressionType()).build(),
+            batch.timestampType(),
+            batch.baseOffset(),
+            RecordBatch.NO_TIMESTAMP,
+            batch.producerId(),
+            batch.producerEpoch(),
+            batch.baseSequence(),
+            batch.isTransactional(),
+            batch.partitionLeaderEpoch())) {
+      RecordBatches.visitRecords(
+          records,
+          record -> {
+            if (offsetDeltas.get((int) (record.offset() - batch.baseOffset()))) {
+              builder.append(record);
+            }
+          });
+      builder.overrideLastOffset(batch.lastOffset());
+      return Utils.toArray(builder.build().buffer());
+    }
+  }
+}

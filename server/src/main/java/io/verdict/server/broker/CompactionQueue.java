@@ -1,0 +1,50 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Runs the compaction passes of one event loop, one at a time, which bounds their memory and I/O.
+ * It holds at most one pass per partition.
+ */
+final class CompactionQueue {
+  private final EventLoop loop;
+  private final Worker worker;
+  private final Queue<Consumer<Runnable>> passes = new ArrayDeque<>();
+
+  CompactionQueue(EventLoop loop, Worker worker) {
+    this.loop = loop;
+    this.worker = worker;
+  }
+
+  /** {@code pass} must run its argument when it has ended. */
+  void addPass(Consumer<Runnable> pass) {
+    passes.add(pass);
+    if (passes.size() == 1) {
+      startPass();
+    }
+  }
+
+  /** Runs {@code task} on the worker, and then {@code callback} on the event loop. */
+  void runOnWorker(Runnable task, Runnable callback) {
+    worker.submit(
+        () -> {
+          task.run();
+          loop.execute(callback);
+        });
+  }
+
+  private void startPass() {
+    passes.element().accept(() -> loop.execute(this::removePass));
+  }
+
+  private void removePass() {
+    passes.remove();
+    if (!passes.isEmpty()) {
+      startPass();
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.server.broker.CompactedLog.Chunk;
+import io.verdict.server.broker.SegmentHeads.Head;
+import io.verdict.server.raft.LogReader.Segment;
+import io.verdict.server.raft.Replica;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes a partition's {@link CompactedLog} during one leader epoch. */
+public final class PartitionCleaner {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionCleaner.class);
+  private static final long MAX_UNLOGGED_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+  private final BrokerContext context;
+  private final Partition partition;
+  private final PartitionLeader leader;
+  private final Replica replica;
+  private final CompactedLog log;
+  private final Queue<PendingEntry> pendingEntries = new ArrayDeque<>(0);
+  private boolean isPassQueued;
+  private boolean isPassRunning;
+  private boolean hasOversizedBatch;
+
+  private record PendingEntry(long index, Consumer<ErrorCode> callback) {}
+
+  PartitionCleaner(BrokerContext context, Partition partition, PartitionLeader leader) {
+    this.context = context;
+    this.partition = partition;
+    this.leader = leader;
+    this.replica = partition.getReplica();
+    this.log = partition.getState().compactedLog;
+  }
+
+  /**
+   * Advances the log start offset of every replica to {@code endOffset}, which must not exceed the
+   * last stable offset. Reports NONE once that is durable.
+   */
+  public void deleteRecords(long endOffset, Consumer<ErrorCode> callback) {
+    if (pendingEntries.size() >= context.config().maxPendingWrites()) {
+      callback.accept(ErrorCode.OVERLOADED);
+      return;
+    }
+    // With the markers first, no later leader has a last stable offset below its log start offset.
+    leader.flushMarkers();
+    appendEntry(index -> new ControlEntry.DeleteRecords(endOffset, getTimeMillis()), callback);
+  }
+
+  void appendChunk(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
+    if (!leader.isActive() || !replica.hasQuorum()) {
+      callback.accept(ErrorCode.NOT_LEADER);
+    } else if (replica.getAppendError() == ErrorCode.NONE) {
+      appendEntry(entryFactory, callback);
+    } else {
+      // The pass waits, because a new one would append the earlier chunks again.
+      context
+          .loop()
+          .schedule(
+              context.cluster().getTiming().getDurableResponseNanos(),
+              () -> appendChunk(entryFactory, callback));
+    }
+  }
+
+  private void appendEntry(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
+    if (!leader.isActive()) {
+      callback.accept(ErrorCode.NOT_LEADER);
+      return;
+    }
+    long expectedIndex = replica.getLastIndex() + 1;
+    long index = replica.appendEntry(entryFactory.apply(expectedIndex).encodeEntry());
+    InvariantViolation.check(
+        index == expectedIndex, "Entry has index=%d, expected %d", index, expectedIndex);
+    pendingEntries.add(new PendingEntry(index, callback));
+  }
+
+  void completeEntry(long index) {
+    if (!pendingEntries.isEmpty() && pendingEntries.element().index() == index) {
+      reportResult(pendingEntries.remove(), ErrorCode.NONE);
+      partition.notifyChange();
+    }
+  }
+
+  void close() {
+    pendingEntries.forEach(entry -> reportResult(entry, ErrorCode.NOT_LEADER));
+    pendingEntries.clear();
+  }
+
+  private void reportResult(PendingEntry entry, ErrorCode error) {
+    context.loop().execute(() -> entry.callback().accept(error));
+  }
+
+  long getTimeMillis() {
+    return log.getTimeMillis(context.loop().getMonotonicNanos());
+  }
+
+  /** Returns whether this leader is active and its topic still has {@code config}. */
+  boolean isCurrent(TopicConfig config) {
+    return leader.isActive() && config.equals(partition.getTopicConfig());
+  }
+
+  /** Applies retention to a partition that is or was compacted, and queues a pass if one is due. */
+  void runMaintenance(TopicConfig config) {
+    if (!config.isCompacted() && !log.hasChunks()) {
+      return;
+    }
+    List<Segment> segments = replica.getLog().getSegments();
+    partition
+        .getSegmentHeads()
+        .readHeads(
+            segments,
+            heads -> {
+              if (heads != null && isCurrent(config) && !isPassRunning) {
+                planMaintenance(config, segments, heads);
+              }
+            });
+  }
+
+  private void planMaintenance(TopicConfig config, List<Segment> segments, List<Head> heads) {
+    List<DirtySegment> dirtySegments = listDirtySegments(segments, heads);
+    long startOffset = findRetainedOffset(config, dirtySegments);
+    // Retention may have deleted this replica's segments before the topic was compacted.
+    long firstWriteOffset = Math.max(heads.get(0).baseOffset(), partition.getFirstWriteOffset());
+    if (firstWriteOffset > log.getEndOffset()) {
+      startOffset = Math.max(startOffset, firstWriteOffset);
+    }
+    if (startOffset > log.getStartOffset()
+        || (log.hasChunks()
+            && log.getUnloggedMillis(context.loop().getMonotonicNanos()) > MAX_UNLOGGED_MILLIS)) {
+      if (pendingEntries.isEmpty()) {
+        deleteRecords(startOffset, error -> queuePass(config));
+      }
+    } else if (isPassDue(config, selectCleanable(config, dirtySegments))) {
+      queuePass(config);
+    }
+  }
+
+  /** A transaction without a marker may need its original writes, to move them or to hide them. */
+  private List<DirtySegment> listDirtySegments(List<Segment> segments, List<Head> heads) {
+    return DirtySegment.listSegments(
+        segments, heads, log.getEndOffset(), partition.getState().getFirstUnmarkedOffset());
+  }
+
+  private long findRetainedOffset(TopicConfig config, List<DirtySegment> segments) {
+    long offset = log.getStartOffset();
+    long timeMillis = getTimeMillis();
+    long remainingBytes = getChunkBytes() + sumSizes(segments);
+    for (Chunk chunk : log.getChunks()) {
+      remainingBytes -= chunk.sizeBytes();
+      if (config.isExpired(timeMillis - chunk.appendMillis())
+          || config.reachesRetentionSize(remainingBytes)) {
+        offset = chunk.endOffset();
+      }
+    }
+    for (DirtySegment segment : segments) {
+      remainingBytes -= segment.sizeBytes();
+      if (config.isExpired(segment.ageMillis()) || config.reachesRetentionSize(remainingBytes)) {
+        offset = segment.endOffset();
+      }
+    }
+    return offset;
+  }
+
+  private static List<DirtySegment> selectCleanable(
+      TopicConfig config, List<DirtySegment> segments) {
+    return segments.stream()
+        .takeWhile(segment -> segment.ageMillis() >= config.minCompactionLagMillis())
+        .toList();
+  }
+
+  private boolean isPassDue(TopicConfig config, List<DirtySegment> cleanableSegments) {
+    long dirtyBytes = sumSizes(cleanableSegments);
+    long horizonMillis = getTimeMillis() - config.deleteRetentionMillis();
+    return config.isCompacted()
+        && ((dirtyBytes > 0
+                && (double) dirtyBytes / (dirtyBytes + getChunkBytes()) >= config.minDirtyRatio())
+            || log.getChunks().stream().anyMatch(chunk -> chunk.tombstoneMillis() < horizonMillis));
+  }
+
+  private void queuePass(TopicConfig config) {
+    if (!isPassQueued && !hasOversizedBatch) {
+      isPassQueued = true;
+      context.compactions().addPass(onEnded -> startPass(config, error -> endPass(error, onEnded)));
+    }
+  }
+
+  private void startPass(TopicConfig config, Consumer<ErrorCode> callback) {
+    if (!isCurrent(config)) {
+      callback.accept(ErrorCode.NOT_LEADER);
+      return;
+    }
+    isPassRunning = true;
+    List<Segment> segments = replica.getLog().getSegments();
+    partition
+        .getSegmentHeads()
+        .readHeads(
+            segments,
+            heads -> {
+              List<DirtySegment> cleanable =
+                  heads == null
+                      ? List.of()
+                      : selectCleanable(config, listDirtySegments(segments, heads));
+              if (isCurrent(config) && isPassDue(config, cleanable)) {
+                new CompactionPass(
+                        partition, this, context.compactions(), config, cleanable, callback)
+                    .indexKeys();
+              } else {
+                callback.accept(ErrorCode.NONE);
+              }
+            });
+  }
+
+  private void endPass(ErrorCode error, Runnable onEnded) {
+    isPassQueued = false;
+    isPassRunning = false;
+    if (error == ErrorCode.LIMIT_EXCEEDED) {
+      hasOversizedBatch = true;
+      LOG.error(
+          "Compaction stopped at a recompressed batch above {} bytes: groupId={}",
+          TopicConfig.MAX_MESSAGE_BYTES_LIMIT,
+          replica.getGroupId());
+    }
+    onEnded.run();
+  }
+
+  private long getChunkBytes() {
+    return log.getChunks().stream().mapToLong(Chunk::sizeBytes).sum();
+  }
+
+  private static long sumSizes(List<DirtySegment> segments) {
+    return segments.stream().mapToLong(DirtySegment::sizeBytes).sum();
+  }
+}

@@ -1,0 +1,137 @@
+package io.verdict.server.kafka;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Versions;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.PartitionCleaner;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+
+/** Advances the log start offsets of partitions, on a majority of their replicas. */
+final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData> {
+  private final KafkaLoop loop;
+
+  private record Result(Errors error, long offset) {
+    Result(Errors error) {
+      this(error, -1);
+    }
+  }
+
+  DeleteRecordsHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, DeleteRecordsRequestData data) {
+    DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    for (DeleteRecordsTopic topic : data.topics()) {
+      DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      response.topics().add(topicResult);
+      for (DeleteRecordsPartition deletion : topic.partitions()) {
+        int index = deletion.partitionIndex();
+        DeleteRecordsPartitionResult target =
+            new DeleteRecordsPartitionResult().setPartitionIndex(index);
+        topicResult.partitions().add(target);
+        Consumer<Result> callback =
+            pending.addPart(
+                result ->
+                    target.setErrorCode(result.error().code()).setLowWatermark(result.offset()));
+        int groupId = new PartitionKey(topic.name(), index).findGroupId(loop.getMetadata());
+        if (groupId == PartitionKey.NO_GROUP) {
+          callback.accept(new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        } else if (loop.getMetadata().getClusterVersion() < Versions.V2) {
+          callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
+        } else if (deletion.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
+          deleteAllRecords(request.getConnection(), groupId, callback);
+        } else {
+          callLeader(groupId, deletion.offset(), callback);
+        }
+      }
+    }
+    pending.completePart();
+  }
+
+  /**
+   * A delayed request must not delete later records. So the high watermark is read first, and is
+   * used once the client has shown that it still waits.
+   */
+  private void deleteAllRecords(
+      KafkaConnection connection, int groupId, Consumer<Result> callback) {
+    Long observedOffset = connection.observedHighWatermarks.remove(groupId);
+    if (observedOffset != null) {
+      callLeader(groupId, observedOffset, callback);
+      return;
+    }
+    callLeader(
+        groupId,
+        DeleteRecordsRequest.HIGH_WATERMARK,
+        result -> {
+          if (result.error() != Errors.NONE) {
+            callback.accept(result);
+            return;
+          }
+          connection
+              .getSendTime()
+              .handleConflict(
+                  SendTimeBounds.Bound::monotonicNanos,
+                  order -> callLeader(groupId, result.offset(), callback),
+                  () -> {
+                    connection.observedHighWatermarks.put(groupId, result.offset());
+                    callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+                  });
+        });
+  }
+
+  /** Deletes the records below {@code offset}, or only reads the high watermark if it is -1. */
+  private void callLeader(int groupId, long offset, Consumer<Result> callback) {
+    loop.<Result>callGroupLoop(
+        groupId,
+        (owner, reply) -> {
+          Partition partition = owner.getPartition(groupId);
+          if (partition == null || !partition.isLeader()) {
+            reply.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER));
+          } else {
+            partition
+                .getReplica()
+                .confirmLeadership(
+                    isConfirmed -> deleteRecords(partition, isConfirmed, offset, reply));
+          }
+        },
+        callback);
+  }
+
+  private static void deleteRecords(
+      Partition partition, boolean isConfirmed, long offset, Consumer<Result> callback) {
+    PartitionCleaner cleaner = partition.getCleaner();
+    long stableOffset = partition.getLastStableOffset();
+    if (cleaner == null || !isConfirmed) {
+      callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER));
+    } else if (partition.isInternal()) {
+      callback.accept(new Result(Errors.INVALID_TOPIC_EXCEPTION));
+    } else if (!partition.getTopicConfig().hasRetention()) {
+      callback.accept(new Result(Errors.POLICY_VIOLATION));
+    } else if (offset >= 0 && offset <= stableOffset) {
+      cleaner.deleteRecords(
+          offset,
+          error ->
+              callback.accept(
+                  error == ErrorCode.NONE
+                      ? new Result(Errors.NONE, partition.getLogStartOffset())
+                      : new Result(Errors.NOT_LEADER_OR_FOLLOWER)));
+    } else if (!partition.hasResolvedInheritedTransactions()) {
+      callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+    } else if (offset == DeleteRecordsRequest.HIGH_WATERMARK) {
+      callback.accept(new Result(Errors.NONE, stableOffset));
+    } else {
+      callback.accept(new Result(Errors.OFFSET_OUT_OF_RANGE));
+    }
+  }
+}
