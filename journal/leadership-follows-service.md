@@ -68,7 +68,9 @@ leads for a peer keeps its leaderships up to 175 ms. A fixed floor of 100 ms wou
 p99 stayed at 54 and 297 ms against 18 and 30. A busy connection repairs a loss at its next packet, and
 only sparse ones wait 200 ms. Brokers now report the kernel's retransmission counters: demotion after
 0.9 s, and then 31 and 45 ms, as without the fault in that run. The fault injector supplies those counters
-itself, so this shows the reaction, not that a kernel's counters rise as expected. A broker that loses only
+itself, so this shows only the reaction. With a real loss of 5% on separate machines, a controller reported
+12 per 1000 against 0 and was demoted, but **a broker was not**, and the p99 was 268 ms. Its counters were not
+recorded, so the cause is unknown; nodes now log them. A broker that loses only
 what it receives makes its peers retransmit, and is not detected.
 
 **A stalled disk is not a lost quorum.** Refusing fetches whenever `hasQuorum` was false also refused
@@ -78,9 +80,17 @@ them on a sole replica whose fsync stalled. Reads now need only contact with a m
 broker for metadata, and reconnects to a leader to fetch. So an isolated broker first answers that it knows
 no leader, and then closes.
 
+**The broker with the fewest leaderships is the coldest.** In a rolling restart, all 50 leaderships of the
+second broker went to the first, 3 s after its start, and its consumers fetched again after 2.1 s. A restarted
+broker now gets one, the third replica the rest, and the return starts at once. Only the simulator has
+checked this: in the repeated run the machine was so loaded that every handover took seconds. That run and
+its 30 s of storm demoted no healthy broker.
+
 ## Remaining costs
 
 A broker's leaderships go to the two others of its cell, which each lead 50% more. On separate machines
 that were already 70% busy, a pause was detected in 270 ms, but the longest checkout took 1.6 s and the p50
 stayed near twice the calm one until the broker resumed. The successors' CPU is the likely cause; it was
-not profiled. Larger cells would spread that load, at the price of more packets without faults.
+not profiled. A later version took 0.86 s for a pause, and 2.2 s for a rack's power loss, whose 20 demotions lay within
+130 ms of each other. Brokers that are still compiling under full load reach 100 to 250 ms, and a few are demoted.
+Larger cells would spread that load, at the price of more packets without faults.

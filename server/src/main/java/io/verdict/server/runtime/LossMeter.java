@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
 public final class LossMeter {
   private static final int WINDOW_SAMPLE_COUNT = 7;
   private static final int MARGIN_PER_MILLE = 8;
+  private static final int LOGGED_PER_MILLE = 2;
+  private static final ThrottledLog LOSSES = new ThrottledLog(LossMeter.class);
 
   private final EventLoop loop;
   private final ArrayDeque<Integer> samplesPerMille = new ArrayDeque<>();
@@ -46,6 +48,9 @@ public final class LossMeter {
     if (samplesPerMille.size() == WINDOW_SAMPLE_COUNT) {
       lossPerMille = samplesPerMille.stream().sorted().toList().get(WINDOW_SAMPLE_COUNT / 2);
       samplesPerMille.remove();
+      if (lossPerMille >= LOGGED_PER_MILLE) {
+        LOSSES.logEvent(() -> "This host retransmits %d of 1000 packets".formatted(lossPerMille));
+      }
     }
   }
 }
