@@ -19,13 +19,13 @@ class DegradedNodesIT {
           fixture.runWorkload(
               "checkout",
               Map.of(
-                  "duration", "14s",
+                  "duration", "12s",
                   "fault.late", "load-delay percent=50 delay=300ms for=2s at=1s",
                   "fault.pauses", "load-pause pause=500ms interval=1s for=2s at=4s",
-                  "fault.loss", "packet-loss target=rack:0 percent=20 for=2s at=7s",
-                  "fault.throttle", "throttle target=rack:1 run=100ms period=600ms for=2s at=7s",
+                  "fault.loss", "packet-loss target=5 percent=20 for=2s at=7s",
+                  "fault.throttle", "throttle target=rack:0 run=100ms period=600ms for=2s at=7s",
                   "fault.reads", "read-stall target=controllers for=1s at=10s",
-                  "fault.restart", "rolling-restart target=4 interval=0s for=100ms at=12s"),
+                  "fault.restart", "rolling-restart target=4 interval=0s for=100ms at=0s"),
               FaultSchedule.NONE);
       Map<String, FaultImpact> impacts =
           Maps.uniqueIndex(report.faults().impacts(), FaultImpact::name);

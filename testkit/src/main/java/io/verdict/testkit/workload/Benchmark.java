@@ -238,7 +238,7 @@ public final class Benchmark {
         summarizeCpu(monitor.serverCpu, commitRate),
         summarizeCpu(monitor.loadCpu, commitRate),
         answerCounts,
-        timeline.getTimeline(),
+        timeline.getTimeline(faults == null ? List.of() : faults.impacts()),
         faults,
         check,
         directory.toString(),

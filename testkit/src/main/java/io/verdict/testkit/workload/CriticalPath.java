@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.message.TraceMessage.TraceEvent;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,14 @@ final class CriticalPath {
     EARLIER_TRANSACTIONS,
     FETCH_WAIT,
     FETCH_RESPONSE,
-    UNEXPLAINED
+    UNEXPLAINED;
+
+    String getName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
+  final long arrivalNanos;
   final long latencyNanos;
   private final long[] nanosBySegment = new long[Segment.values().length];
   private final List<TraceEvent> events;
@@ -64,6 +70,7 @@ final class CriticalPath {
       long completionNanos,
       int deliveryGroupId) {
     this.events = events;
+    this.arrivalNanos = arrivalNanos;
     latencyNanos = completionNanos - arrivalNanos;
     cursorNanos = completionNanos;
     if (deliveryGroupId == NO_GROUP) {

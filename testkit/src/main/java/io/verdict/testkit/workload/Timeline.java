@@ -1,6 +1,7 @@
 package io.verdict.testkit.workload;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -16,7 +17,15 @@ public record Timeline(
     List<Row> stages,
     Row total,
     Row pacing,
-    BenchmarkReport.Latency fsyncLatency) {
+    BenchmarkReport.Latency fsyncLatency,
+    List<Onset> onsets) {
+  /**
+   * The means of the slowest tenth of the checkouts that arrived within a second of a fault's
+   * start.
+   */
+  public record Onset(
+      String name, double startSeconds, int sampleCount, Map<String, Double> millisByStage) {}
+
   /**
    * A mean duration.
    *

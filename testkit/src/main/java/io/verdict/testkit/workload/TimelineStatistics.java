@@ -11,8 +11,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -76,7 +76,7 @@ final class TimelineStatistics implements Consumer<CheckoutSummary> {
   }
 
   /** Returns null if no checkout was sampled. */
-  @Nullable Timeline getTimeline() {
+  @Nullable Timeline getTimeline(List<FaultImpact> impacts) {
     if (paths.isEmpty()) {
       return null;
     }
@@ -85,16 +85,27 @@ final class TimelineStatistics implements Consumer<CheckoutSummary> {
     return new Timeline(
         sorted.size(),
         Arrays.stream(CriticalPath.Segment.values())
-            .map(
-                segment ->
-                    createRow(
-                        segment.name().toLowerCase(Locale.ROOT),
-                        sorted,
-                        path -> path.getNanos(segment)))
+            .map(segment -> createRow(segment.getName(), sorted, path -> path.getNanos(segment)))
             .toList(),
         createRow("total", sorted, path -> path.latencyNanos),
         createRow("pacing_at_most", sorted, CriticalPath::getPacingNanos),
-        LatencyStatistics.summarizeLatency(fsyncMicros));
+        LatencyStatistics.summarizeLatency(fsyncMicros),
+        impacts.stream().map(impact -> createOnset(impact, sorted)).toList());
+  }
+
+  private static Timeline.Onset createOnset(FaultImpact fault, List<CriticalPath> sorted) {
+    List<CriticalPath> affected =
+        sorted.stream()
+            .filter(path -> Math.abs(path.arrivalNanos / 1e9 - fault.startSeconds()) < 1)
+            .toList();
+    Map<String, Double> millisByStage = new LinkedHashMap<>();
+    if (!affected.isEmpty()) {
+      for (CriticalPath.Segment segment : CriticalPath.Segment.values()) {
+        millisByStage.put(
+            segment.getName(), getMeanMillis(affected, 0.9, 1, path -> path.getNanos(segment)));
+      }
+    }
+    return new Timeline.Onset(fault.name(), fault.startSeconds(), affected.size(), millisByStage);
   }
 
   private static Timeline.Row createRow(
