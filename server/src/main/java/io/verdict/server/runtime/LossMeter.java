@@ -4,6 +4,8 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.timing.ReplicationTiming;
 import java.util.ArrayDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures the share of this host's packets that are retransmitted. Round trips between replicas
@@ -14,12 +16,14 @@ public final class LossMeter {
   private static final int WINDOW_SAMPLE_COUNT = 7;
   private static final int MARGIN_PER_MILLE = 8;
   private static final int LOGGED_PER_MILLE = 2;
-  private static final ThrottledLog LOSSES = new ThrottledLog(LossMeter.class);
+  private static final int LOG_INTERVAL_SAMPLE_COUNT = 25;
+  private static final Logger LOG = LoggerFactory.getLogger(LossMeter.class);
 
   private final EventLoop loop;
   private final ArrayDeque<Integer> samplesPerMille = new ArrayDeque<>();
   private PacketCounts previousCounts;
   private int lossPerMille;
+  private int samplesUntilLog;
 
   public LossMeter(EventLoop loop, ReplicationTiming timing) {
     this.loop = loop;
@@ -48,8 +52,10 @@ public final class LossMeter {
     if (samplesPerMille.size() == WINDOW_SAMPLE_COUNT) {
       lossPerMille = samplesPerMille.stream().sorted().toList().get(WINDOW_SAMPLE_COUNT / 2);
       samplesPerMille.remove();
-      if (lossPerMille >= LOGGED_PER_MILLE) {
-        LOSSES.logEvent(() -> "This host retransmits %d of 1000 packets".formatted(lossPerMille));
+      samplesUntilLog = Math.max(0, samplesUntilLog - 1);
+      if (lossPerMille >= LOGGED_PER_MILLE && samplesUntilLog == 0) {
+        samplesUntilLog = LOG_INTERVAL_SAMPLE_COUNT;
+        LOG.info("This host retransmits {} of 1000 packets", lossPerMille);
       }
     }
   }
