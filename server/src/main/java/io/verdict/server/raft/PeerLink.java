@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
 import io.verdict.protocol.net.Connection;

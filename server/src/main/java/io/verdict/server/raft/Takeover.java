@@ -1,6 +1,5 @@
 package io.verdict.server.raft;
 
-
 import io.verdict.protocol.message.RaftMessage.Fence;
 import io.verdict.protocol.message.RaftMessage.FenceResponse;
 import io.verdict.protocol.message.RaftMessage.FetchEntries;
