@@ -65,7 +65,17 @@ had four times its peers' round trip, and was demoted in turn. Three changes fol
 - Ranks alternate between both sides of the preferred node, so two failures never put three of five
   shards on one node by choice.
 
+In the next run there, which had other changes too, the longest checkout took 643 ms after a kill and
+872 ms after a pause. A kill is noticed about 200 ms after its injection, which includes the exit of the process.
+
+## Announcing a leader early
+
+A shard's leader is announced when it is elected, and holds requests until its first entry commits. The
+announcement and the resent requests then overlap that commit. With all groups deposed every 3 s of a
+simulated storm, the p99 fell from 611 to 532 ms, and the p99.9 from 794 to 690 ms.
+
 ## Not built
 
-Announcing a leader before its first entry commits, and queueing requests until then, would save about
-one round trip. The elections' p99 is within its target without that.
+A restarted controller loads about 100 classes when it first leads. A rehearsal without I/O would reach
+about half of them. In one run at 20,000 checkouts/s, the return of two shards, one of them to a restarted
+node, raised that second's p99 from 68 to 230 ms.

@@ -32,11 +32,11 @@ public final class LeadershipRegistry {
 
   /**
    * Returns the listener that a state machine on {@code loop} calls with its replica whenever it
-   * gains leadership. The registry notices the loss by itself.
+   * gains leadership, and may call once it is elected. The registry notices the loss by itself.
    */
   public Consumer<Replica> createListener(EventLoop loop) {
     return replica -> {
-      // A new leader has just committed an entry, which shows its quorum.
+      // A new leader has just received votes or committed an entry, which shows its quorum.
       recordConfirmation(loop, replica, createConfirmation(loop, replica, replica.getTerm()));
       gainListener.run();
     };
@@ -75,12 +75,14 @@ public final class LeadershipRegistry {
     Confirmation next = createConfirmation(loop, replica, previous.term);
     replica.confirmLeadership(
         confirmed -> {
+          if (!previous.equals(confirmations.get(replica.getGroupId()))) {
+            return; // A later call of the listener has started its own confirmations.
+          }
           if (replica.isLeader() && replica.getTerm() == previous.term) {
             // A leader may outlast a failed confirmation, or be confirmed yet unable to commit.
             recordConfirmation(loop, replica, confirmed && replica.hasQuorum() ? next : previous);
           } else {
-            // Fails if the replica has gained a later term, which has its own confirmations.
-            confirmations.compareAndSet(replica.getGroupId(), previous, null);
+            confirmations.set(replica.getGroupId(), null);
           }
         });
   }

@@ -66,7 +66,8 @@ public final class Coordinator {
    * Opens this loop's shards and registers their message handlers. It is called on the loop.
    *
    * @param initialVoters the founding membership, used only by replicas that are not yet stored
-   * @param leadershipListener is given each replica that gains leadership, to announce it
+   * @param leadershipListener is given each replica that is elected or gains leadership, to
+   *     announce it
    * @param restorePoint null unless the data directory was restored from a backup
    */
   public Coordinator(
@@ -314,8 +315,11 @@ public final class Coordinator {
     dispatcher.register(
         PropagateEpochs.class,
         (connection, message) ->
-            runIfLeader(
-                message.shard(), leader -> leader.propagator().importChanges(connection, message)));
+            routeToLeader(
+                true,
+                message.shard(),
+                leader -> leader.propagator().importChanges(connection, message),
+                error -> {}));
     dispatcher.register(
         EpochsPropagated.class,
         (connection, message) ->
@@ -365,9 +369,16 @@ public final class Coordinator {
     ShardLeader leader = getLeader(shardNumber);
     if (valid && leader != null) {
       handler.accept(leader);
-    } else {
+    } else if (!valid
+        || !holdIfElected(
+            shardNumber, () -> routeToLeader(true, shardNumber, handler, onRefusal))) {
       onRefusal.accept(valid ? ErrorCode.NOT_LEADER : ErrorCode.INVALID_REQUEST);
     }
+  }
+
+  private boolean holdIfElected(int shardNumber, Runnable request) {
+    Shard shard = getShard(shardNumber);
+    return shard != null && shard.holdIfElected(request);
   }
 
   private void runIfLeader(int shardNumber, Consumer<ShardLeader> handler) {

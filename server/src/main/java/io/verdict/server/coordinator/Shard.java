@@ -11,6 +11,7 @@ import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
 import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,6 +31,9 @@ final class Shard implements StateMachine {
   private final @Nullable RestorePoint restorePoint;
   private ShardState state;
   private @Nullable ShardLeader leader;
+
+  /** The requests that arrived between this replica's election and its first commit. */
+  private List<Runnable> heldRequests = new ArrayList<>();
 
   /** The entry with which this leader declares a restore before it serves, or 0. */
   private long declarationIndex;
@@ -77,6 +81,10 @@ final class Shard implements StateMachine {
       leader.transactions().handleRequest(request);
       return;
     }
+    if (holdIfElected(() -> handleRequest(request))) {
+      return;
+    }
+
     // A decision is final, so any replica may serve it. Its absence here proves nothing.
     TransactionId id = request.id();
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
@@ -95,7 +103,27 @@ final class Shard implements StateMachine {
     evidenceServer.readEvidence(connection, request, state);
   }
 
+  /** Returns whether {@code request} is held, to run again once this replica serves or fails to. */
+  boolean holdIfElected(Runnable request) {
+    return isAwaitingFirstCommit()
+        && heldRequests.size() < config.maxPendingRequests()
+        && heldRequests.add(request);
+  }
+
+  private boolean isAwaitingFirstCommit() {
+    return leader == null && replica.getLeaderId() == context.identity().nodeId();
+  }
+
+  private void releaseHeldRequests() {
+    if (!heldRequests.isEmpty() && !isAwaitingFirstCommit()) {
+      List<Runnable> requests = heldRequests;
+      heldRequests = new ArrayList<>();
+      requests.forEach(Runnable::run);
+    }
+  }
+
   void onTick() {
+    releaseHeldRequests();
     deferralMarker.onTick();
     store.setLogBaseIndex(replica.getLog().getBaseIndex());
     store.submitBatchIfIdle();
@@ -184,6 +212,12 @@ final class Shard implements StateMachine {
     deferralMarker.onLeaderConnection(connection);
   }
 
+  /** Announces the leader now, so that the resent requests travel while its first entry does. */
+  @Override
+  public void onElected() {
+    leadershipListener.accept(replica);
+  }
+
   @Override
   public void onLeadershipGained() {
     onLeadershipLost();
@@ -196,6 +230,7 @@ final class Shard implements StateMachine {
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, deferralMarker, config);
     leader.propagator().advancePropagation();
     leadershipListener.accept(replica);
+    context.loop().runBeforeFlush(this::releaseHeldRequests);
   }
 
   @Override

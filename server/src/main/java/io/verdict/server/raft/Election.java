@@ -299,6 +299,7 @@ final class Election {
     handoverPolicy.onLeadershipStart();
     host.countElection();
     replica.becomeLeader();
+    log.getStateMachine().onElected();
   }
 
   void handleVote(Connection connection, int candidateId, Vote request) {

@@ -17,6 +17,9 @@ public interface StateMachine {
   /** Replaces the state; called first, and on catch-up. An empty array is the initial state. */
   void restoreSnapshot(long index, byte[] state);
 
+  /** Called when this replica has won an election, a round trip before it may gain leadership. */
+  default void onElected() {}
+
   /** Called once this replica leads and has applied an entry of its own term. */
   default void onLeadershipGained() {}
 

@@ -58,6 +58,17 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void brokersLearnOfASuccessorBeforeItsFirstEntryCommits() {
+    scenario.network.setDelay(Duration.ofMillis(20), Duration.ofMillis(21));
+    ClusterView view = scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster();
+    shardLeader.killProcess();
+
+    scenario.context.simulator.runUntil(() -> view.getLeaderId(1) == 2, Duration.ofSeconds(1));
+
+    assertThat(scenario.cluster.findLeader(1)).isNull();
+  }
+
+  @Test
   void pausedLeaderIsReplacedAfterTheTimeout() {
     assertThat(measureLongestCommit(shardLeader.getProcess()::pause)).isLessThan(260);
   }
