@@ -78,4 +78,4 @@ simulated storm, the p99 fell from 611 to 532 ms, and the p99.9 from 794 to 690 
 
 A restarted controller loads about 100 classes when it first leads. A rehearsal without I/O would reach
 about half of them. In one run at 20,000 checkouts/s, the return of two shards, one of them to a restarted
-node, raised that second's p99 from 68 to 230 ms.
+node, gave a worst second with a p99 of 230 ms, against a calm 68 ms.
