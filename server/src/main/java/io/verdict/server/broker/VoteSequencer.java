@@ -115,10 +115,15 @@ final class VoteSequencer {
                 : TIMEOUT_FACTOR * context.deferrals().getDelayNanos());
   }
 
-  /** A delayed transaction blocks readers too, so a predecessor of normal age delays nothing. */
+  /**
+   * A delayed transaction blocks readers too, so a predecessor of normal age counts only while
+   * others are being deferred.
+   */
   private @Nullable PartitionTransaction findPredecessor(WriteRequest request) {
     long maxPlacementNanos =
-        context.loop().getMonotonicNanos() - context.deferrals().getDelayNanos() / 2;
+        state.getDeferredTransactionCount() > 0
+            ? Long.MAX_VALUE
+            : context.loop().getMonotonicNanos() - context.deferrals().getDelayNanos() / 2;
     PartitionTransaction predecessor = null;
     long endSequence = Long.MAX_VALUE;
     for (PartitionTransaction transaction :
