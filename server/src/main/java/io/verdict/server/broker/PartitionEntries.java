@@ -28,6 +28,9 @@ public final class PartitionEntries {
               write.getBatchSize()));
     }
     ControlEntry entry = ControlEntry.decodeEntry(payload);
+    if (entry instanceof ControlEntry.CompactedRecords records) {
+      return List.of(records.chunk()); // Like a write, it is described without its records.
+    }
     return entry instanceof ControlEntry.Markers markers
         ? Stream.concat(
                 markers.committed().stream().map(id -> new Marker(id, true)),

@@ -202,6 +202,17 @@ class CompactionTest {
   }
 
   @Test
+  void logDumpDescribesAChunkWithoutItsRecords() {
+    topic.appendRecords("a=1");
+    cluster.runUntil(() -> topic.getCompactedLog().hasChunks());
+    CompactedLog.Chunk chunk = topic.getCompactedLog().getChunk(0);
+
+    byte[] payload =
+        cluster.getLeader().getReplica().getLog().getCachedEntry(chunk.index()).payload();
+    assertThat(PartitionEntries.decodeCommand(payload)).singleElement().isEqualTo(chunk);
+  }
+
+  @Test
   void findsACompactedRecordByTimestamp() {
     long timestamp = 0;
     for (String record : new String[] {"a=1", "b=1", "b=2"}) {
