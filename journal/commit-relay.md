@@ -1,5 +1,7 @@
 # Relaying commits through brokers
 
+Replaced by [the gateway](gateway.md).
+
 ## Problem
 
 Every commit reaches one of five controllers on its producer's own connection. That costs the controller

@@ -120,3 +120,27 @@ reads. So did the resolution or status of a transaction whose own commit was amo
 
 Without the queue, both cases of `CommitBacklogTest` get their answer after 100,000 commits.
 The limits are fractions of `maxPendingRequests`, so the simulator's seeds with 128 exercise the queue.
+
+## One limit per destination
+
+`AdmissionController` replaced both limits above. They refused calls during failovers (`failures` had 48,713 refusals in 200 s), and
+one saturated broker throttled everything. Now each shard and each event loop of a broker has its own limit, which exists only
+while that destination has a standing queue. A commit has one answer for all its destinations, so a slow answer is attributed to
+those with nearly the highest mean. In the scripted case of the table above, with a tenth of the calls on a partition that serves
+10/s, at least 186 calls/s end instead of 102, and no other call is refused (`CongestionTest`).
+
+**What failed:** a fixed target of 350 ms. The storm's latency is above it, so after one failover every limit fell to its minimum
+and stayed there: 600 producers with 10 calls each made 13,263/s. The target is now 300 ms above a baseline. That baseline ignores
+responses while a limit holds a queue, or it would rise without end. It is raised at once when the lowest limit does not help.
+
+Single runs of 14c755e, except the last row, which is of 64b749a:
+
+| Case | Commits/s | Latency | Refusals |
+|---|---|---|---|
+| Compact, 200,000/s offered, with a peak of 90,638/s | 91,632 | commit p50 412 ms, p99 1,124 ms; no `UNKNOWN` | the excess |
+| `failures` on the stand-in, 35 s | 46,298 | checkout p50 1.0 s, p99 8.3 s | 2,121,175 |
+| `failures` on 80 machines | the offered rate | checkout p50 403 ms, p99 1,083 ms, p99.9 1,437 ms | 0 |
+
+The stand-in fell behind when the storm began, 10 s before the first failure, and was draining that backlog for most of the run. Whether
+its processors or the limits' old baseline caused that was not determined. On a machine shared with other work, an overload took about
+15 s to settle, with calls of up to 9 s, when a slow answer counted only for the one slowest destination.

@@ -36,3 +36,5 @@ Both are lower bounds on the client's own clock. A new leader still announces it
 The costs: a committing producer notices a metadata source that is behind up to 1.5 s later, and a producer needs
 controllers that know `Poll`. Nodes and admin clients keep the periodic announcements. The first version made admin
 clients poll too, which would have broken `verdict health` and HTTP resolutions during a rolling upgrade.
+
+Since [the gateway](gateway.md), a producer polls its broker, and that broker polls the controllers. Each dates an answer by its own request.
