@@ -42,3 +42,21 @@ One loop that echoes 15,000 small messages a second, with the first design:
 | 7,500 | 2 ms | 25.1 µs | 1.7 ms | 2.7 ms |
 
 Pacing gains most between nodes, where messages share a connection. With many client connections each message still costs its own read and write.
+
+## A node on its own machine waits at most 1 ms
+
+On separate virtual machines a late wake-up means that the host or the network stack has the processor. A longer interval
+frees little there, and [the timeline](checkout-timeline.md) bounded its cost at 8 to 17 ms per checkout. Two earlier
+comparisons had found nothing, because runs differ by more than that. So a temporary switch changed the limit every 3 s
+within one run, on the nodes and the load alike. Each figure is the median of 10 or 12 seconds' p50 / p99, in ms.
+
+| Separate machines | Up to 30 ms | **Up to 1 ms** | Other |
+|---|---|---|---|
+| 15 brokers, 10,000/s | 33.4 / 56 | 28.8 / 51 | none: 30.4 / 56 |
+| 60 brokers, before the gateway | 74.0 / 129 | 65.7 / 124 | |
+| 60 brokers, every write through a gateway | 64.3 / 133 | 62.7 / 113 | up to 2 ms: 61.4 / 142 |
+| the same with Reno, and more stolen time | 91.4 / 172 | 85.5 / 164 | up to 3 ms, by load too: 88.1 / 172 |
+
+A node keeps the 30 ms if it listens on a loopback address, since its peers then share its processors. Clients keep their 4 ms.
+On one machine the contention factor hardly matters, presumably because the interval settles by itself: the stand-in gave
+69 / 91, 65 / 89, 67 / 107 and 67 / 107 ms with factors of 15, 8, 4 and 2.

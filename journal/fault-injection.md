@@ -30,3 +30,33 @@ median checkout without faults took 40 to 100 ms. Every history check passed.
 
 In the first `leader-failure` run, the logs show new leaders 0.23 s and 0.40 s after the kill requests, and 0.84 to
 1.05 s after the pause requests.
+
+## Held buffers exhausted the direct memory
+
+**Problem.** With 128 MiB of direct memory, controllers that were cut off from their clients at 10,000/s halted with
+`OutOfDirectMemoryError`. That repeated in one run of ee0c07c, and not in one run with only the changes below.
+
+**Cause.** Every socket read fills a 32 KiB buffer. The injector held that buffer for a message of about 100 bytes, and
+counted only those bytes, against 64 MiB for each connection. About 4,000 held messages fill 128 MiB. Reading the other
+queues found the same mistake, of counting readable bytes instead of memory, twice in the product itself.
+
+| Buffer | Retained per counted byte, at worst | Now |
+|---|---|---|
+| Injector, received | several hundred | trimmed; above 4 MiB per loop a channel stops reading, as at a full TCP window |
+| Injector, sent | the sender's limits did not see it | counts as the channel's unsent bytes |
+| Native frames that the socket did not take | about 20: a 2 KiB buffer for each flush | trimmed to at most 2 |
+| A partial native or Kafka frame | one byte kept a buffer of megabytes | charged at half its capacity or more |
+
+`FaultyChannelTest` and `NettyNetworkTest` check the first three by allocated memory, and the last only by its formula.
+All clients share one budget. A connection between nodes has its own limit of 64 MiB, and there is none for their sum.
+
+## Degraded nodes and producers
+
+- **Packet loss** cannot drop bytes above TCP, so it stalls the stream as a retransmission would. It is milder than real loss,
+  which also closes the congestion window: on separate machines one broker's injected 5% gave a p99 of 168 ms, and real
+  5% gave 268 and 737 ms.
+- **Slow producers** get their own view of a shared event loop (`ImpairedLoop`). Every process derives the schedule from
+  the workload's seed, so the leader knows the bystanders without a control message.
+- **Bystanders** are fixed by the leaders at the onset. A producer whose gateway is the impaired broker still counts as one.
+- **The load's retries** once took 13.5 cores for 285 million refused calls on the stand-in. A producer now retries at most 8 times
+  as often as its checkouts arrive, or 500 times a second if that is more. Refusal counts before and after that are not comparable.
