@@ -2,7 +2,7 @@
 
 The simulator, `bench` and `check` were written together with the system, so they can share its
 misunderstandings. `independent-check/` was written afterwards by a model that had written none of
-the code, from the brief, the README, `docs/` and the client's public classes, without reading
+the code, from the requirements, the README, `docs/` and the client's public classes, without reading
 `testkit/history` or `testkit/workload`. [The manual page](../docs/independent-check.md) has the commands.
 
 ## The promises
@@ -29,7 +29,7 @@ down, the expiry of keys and key handles, corrupt disks, `recover`, reassignment
 interrupted and closed clients, security, the HTTP API, input limits and performance figures. The
 project's own tests cover those.
 
-A second model that had written none of the code compared this list with the brief, the README and
+A second model that had written none of the code compared this list with the requirements, the README and
 `docs/guarantees.md` at a6dfc35, and made the runs from 12 on. The check also leaves out these:
 
 | Source | Not checked |
