@@ -32,6 +32,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
   public void handleRequest(KafkaRequest request, DeleteRecordsRequestData data) {
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    SendTimeBounds sendTime = request.getConnection().getSendTime();
     for (DeleteRecordsTopic topic : data.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(topicResult);
@@ -51,6 +52,19 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
           callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
         } else if (deletion.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
           deleteAllRecords(request.getConnection(), groupId, callback);
+        } else if (sendTime.mayPrecedePartition(groupId)) {
+          // A delayed request may be for a deleted topic of the same name.
+          Runnable refuse = () -> callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+          sendTime.handleConflict(
+              SendTimeBounds.Bound::nextGroupId,
+              arrival -> {
+                if (groupId < arrival.baseVersion()) {
+                  callLeader(groupId, deletion.offset(), callback);
+                } else {
+                  refuse.run();
+                }
+              },
+              refuse);
         } else {
           callLeader(groupId, deletion.offset(), callback);
         }

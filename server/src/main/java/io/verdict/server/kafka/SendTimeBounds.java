@@ -11,9 +11,9 @@ import java.util.function.ToLongFunction;
  */
 public final class SendTimeBounds {
   /** A moment on the broker, by its monotonic clock and by its metadata. */
-  public record Bound(long monotonicNanos, long metadataVersion) {}
+  public record Bound(long monotonicNanos, long metadataVersion, int nextGroupId) {}
 
-  private static final Bound UNKNOWN = new Bound(Long.MIN_VALUE, 0);
+  private static final Bound UNKNOWN = new Bound(Long.MIN_VALUE, 0, 0);
 
   private final KafkaLoop loop;
   private final KafkaConnection connection;
@@ -34,6 +34,11 @@ public final class SendTimeBounds {
   /** Returns the order of the running request on the receiver's {@code clock}. */
   public RequestOrder getProvenOrder(ToLongFunction<Bound> clock) {
     return new RequestOrder(clock.applyAsLong(provenBound), sessionId, sequence);
+  }
+
+  /** Returns whether the running request may have been sent before {@code groupId} was created. */
+  boolean mayPrecedePartition(int groupId) {
+    return groupId >= provenBound.nextGroupId();
   }
 
   /**
@@ -86,6 +91,9 @@ public final class SendTimeBounds {
   }
 
   private Bound captureBound() {
-    return new Bound(loop.getEventLoop().getMonotonicNanos(), loop.getMetadata().getVersion());
+    return new Bound(
+        loop.getEventLoop().getMonotonicNanos(),
+        loop.getMetadata().getVersion(),
+        loop.getMetadata().getNextGroupId());
   }
 }
