@@ -69,6 +69,9 @@ public final class RecordCommand implements Callable<Integer> {
   @Option(names = "--skip-end-offsets", description = "For nodes of release 0.1.1 or earlier.")
   private boolean skipsEndOffsets;
 
+  @Option(names = "--compact", description = "Compact the first topic continually.")
+  private boolean isCompacted;
+
   @Option(names = "--run-id", hidden = true)
   private String runId = UUID.randomUUID().toString().substring(0, 8);
 
@@ -123,7 +126,7 @@ public final class RecordCommand implements Callable<Integer> {
       String name = run.getPartition(index).topic();
       if (!admin.listTopics().contains(name)) {
         // Open transactions then span segments, and the reread uses closed ones.
-        admin.createTopic(name, partitionCount / Run.TOPIC_COUNT, Map.of("segment.ms", "10000"));
+        admin.createTopic(name, partitionCount / Run.TOPIC_COUNT, index == 0 && isCompacted ? Map.of("segment.ms", "2000", "cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0") : Map.of("segment.ms", "10000"));
       }
     }
     admin.createTopic(run.getCopyTopic(), partitionCount, Map.of());

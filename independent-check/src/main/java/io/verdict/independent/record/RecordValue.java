@@ -26,7 +26,7 @@ record RecordValue(String runId, long submissionId, int writeIndex) {
       RecordValue value =
           new RecordValue(run.runId(), submissionId, firstWriteIndex + records.size());
       records.add(
-          new ProducerRecord<>(target.topic(), target.partition(), null, value.formatValue()));
+          new ProducerRecord<>(target.topic(), target.partition(), value.formatKey(), value.formatValue()));
     }
     return records;
   }
@@ -36,6 +36,11 @@ record RecordValue(String runId, long submissionId, int writeIndex) {
     SplittableRandom random = new SplittableRandom(submissionId * 100 + writeIndex);
     int repeatCount = random.nextInt(random.nextInt(5000) == 0 ? 6000 : 10);
     String padding = Long.toHexString(random.nextLong()).repeat(repeatCount);
-    return runId + " " + submissionId + " " + writeIndex + " " + padding;
+    return formatKey() + " " + padding;
+  }
+
+  /** The key is unique, so compaction must keep every record. */
+  private String formatKey() {
+    return runId + " " + submissionId + " " + writeIndex;
   }
 }
