@@ -5,7 +5,10 @@ import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.TunnelMessage.TunnelData;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
@@ -43,7 +46,11 @@ final class SafetyMonitor {
 
   /** Checks that no message contradicts an outcome that an earlier message stated. */
   void inspectMessage(Message message) {
-    if (message instanceof CoordinatorMessage.PushOutcome push) {
+    if (message instanceof ClientResponse response) {
+      inspectMessage(MessageCodec.INSTANCE.decode(response.message()));
+    } else if (message instanceof TunnelData data) {
+      inspectMessage(MessageCodec.INSTANCE.decode(data.message()));
+    } else if (message instanceof CoordinatorMessage.PushOutcome push) {
       checkOutcome(push.transactionId(), push.committed());
     } else if (message instanceof CoordinatorMessage.TransactionStatus status
         && status.decision() != null) {

@@ -121,7 +121,7 @@ final class Scenario {
 
   /** Keeps the traffic of blocked links from taking a third node. It replaces the interceptor. */
   void disableRouting() {
-    network.setInterceptor(
+    simulation.setInterceptor(
         (source, target, message) ->
             message instanceof OpenTunnel ? SimulatedNetwork.Interceptor.DROP : 0);
   }
