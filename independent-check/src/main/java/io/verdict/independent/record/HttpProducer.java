@@ -77,6 +77,7 @@ record HttpProducer(List<URI> urls, Run run, HistoryFile history, IdAllocator id
           .addObject()
           .put("topic", record.topic())
           .put("partition", record.partition())
+          .put("key", record.key())
           .put("value", record.value());
     }
     URI url = urls.get(ThreadLocalRandom.current().nextInt(urls.size()));

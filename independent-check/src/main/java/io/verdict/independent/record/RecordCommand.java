@@ -126,7 +126,18 @@ public final class RecordCommand implements Callable<Integer> {
       String name = run.getPartition(index).topic();
       if (!admin.listTopics().contains(name)) {
         // Open transactions then span segments, and the reread uses closed ones.
-        admin.createTopic(name, partitionCount / Run.TOPIC_COUNT, index == 0 && isCompacted ? Map.of("segment.ms", "2000", "cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0") : Map.of("segment.ms", "10000"));
+        admin.createTopic(
+            name,
+            partitionCount / Run.TOPIC_COUNT,
+            index == 0 && isCompacted
+                ? Map.of(
+                    "segment.ms",
+                    "2000",
+                    "cleanup.policy",
+                    "compact",
+                    "min.cleanable.dirty.ratio",
+                    "0")
+                : Map.of("segment.ms", "10000"));
       }
     }
     admin.createTopic(run.getCopyTopic(), partitionCount, Map.of());

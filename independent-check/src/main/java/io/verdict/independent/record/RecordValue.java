@@ -26,7 +26,8 @@ record RecordValue(String runId, long submissionId, int writeIndex) {
       RecordValue value =
           new RecordValue(run.runId(), submissionId, firstWriteIndex + records.size());
       records.add(
-          new ProducerRecord<>(target.topic(), target.partition(), value.formatKey(), value.formatValue()));
+          new ProducerRecord<>(
+              target.topic(), target.partition(), value.formatKey(), value.formatValue()));
     }
     return records;
   }
