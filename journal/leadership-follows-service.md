@@ -94,3 +94,9 @@ stayed near twice the calm one until the broker resumed. The successors' CPU is 
 not profiled. A later version took 0.86 s for a pause, and 2.2 s for a rack's power loss, whose 20 demotions lay within
 130 ms of each other. Brokers that are still compiling under full load reach 100 to 250 ms, and a few are demoted.
 Larger cells would spread that load, at the price of more packets without faults.
+
+## The threshold for packet loss
+
+With a real loss of 5% on one of 60 brokers, its host retransmitted only 7 and 8 of 1000 segments, and the other hosts up
+to 2. The first rule, twice the peers' rate plus 8, therefore missed it twice (p99 268 and 737 ms). The rule is now more
+than 5, and more than three times the peers' rate. It rests on that one run.

@@ -14,6 +14,7 @@
         <include>bin/verdict</include>
         <include>config/**</include>
         <include>docs/**</include>
+        <include>examples/http/**</include>
         <include>workloads/**</include>
       </includes>
     </fileSet>

@@ -6,6 +6,8 @@ package io.verdict.client;
  * @param offset the record's offset, or {@link #UNKNOWN_OFFSET}
  */
 public record RecordPosition(String topic, int partition, long offset) {
-  /** The offset of a retransmitted record whose broker could no longer read the original. */
+  /**
+   * The offset of a record whose partition did not report it in time, or could no longer read it.
+   */
   public static final long UNKNOWN_OFFSET = -1;
 }

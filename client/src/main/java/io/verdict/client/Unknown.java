@@ -21,7 +21,10 @@ public record Unknown(Handle handle, Reason reason, int attemptCount, String det
     NO_QUORUM,
     /** No majority of the state log, or of a partition that the records need, has disk space. */
     DISK_FULL,
-    /** The producer is at {@code max.in.flight.transactions} or {@code buffer.memory}. */
+    /**
+     * The producer is at {@code max.in.flight.transactions} or {@code buffer.memory}, or limits its
+     * calls to a saturated node.
+     */
     OVERLOADED,
     /** Another producer opened the same {@code transactional.id}. */
     FENCED,

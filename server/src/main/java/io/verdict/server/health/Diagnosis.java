@@ -5,6 +5,7 @@ import io.verdict.client.OpenTransaction;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.health.ClusterSurvey.Blocker;
 import io.verdict.server.health.ClusterSurvey.Node;
 import io.verdict.server.health.Problem.Kind;
@@ -31,6 +32,7 @@ public final class Diagnosis {
     cluster = survey.cluster();
     checkControllers();
     checkPartitions();
+    checkVersion();
     survey.nodes().forEach(this::checkNode);
     cluster.impairments().forEach(this::reportImpairment);
     cluster.controllers().forEach(controller -> checkImpairment(controller.nodeId()));
@@ -92,6 +94,18 @@ public final class Diagnosis {
               null,
               "%d of %d partitions have no leader with a quorum."
                   .formatted(offlineCount, cluster.partitionCount())));
+    }
+  }
+
+  private void checkVersion() {
+    if (cluster.hasQuorum() && cluster.clusterVersion() < Versions.LATEST) {
+      problems.add(
+          new Problem(
+              Kind.OLD_CLUSTER_VERSION,
+              null,
+              ("The cluster version is %d, so producers of this release cannot open. It rises once every registered"
+                      + " node is up and upgraded, unless cluster.version.max limits it.")
+                  .formatted(cluster.clusterVersion())));
     }
   }
 

@@ -30,7 +30,9 @@ public record Problem(
     LINK_FAILED(Status.DEGRADED),
     UNDER_REPLICATED(Status.DEGRADED),
     /** An application may keep a transaction open on purpose, so this forbids no maintenance. */
-    READERS_BLOCKED(Status.HEALTHY);
+    READERS_BLOCKED(Status.HEALTHY),
+    /** A rolling upgrade waits for health after each node. */
+    OLD_CLUSTER_VERSION(Status.HEALTHY);
 
     private final Status status;
 

@@ -18,6 +18,7 @@ final class BodyAggregator extends HttpObjectAggregator {
   private static final int SMALL_BODY_BYTES = 8 << 10;
 
   private final Semaphore budget;
+  private int maxBodyBytes;
   private int receivedBytes;
   private int chargedBytes;
 
@@ -34,22 +35,23 @@ final class BodyAggregator extends HttpObjectAggregator {
 
   @Override
   protected boolean isContentLengthInvalid(HttpMessage start, int maxContentLength) {
-    boolean isCommit = ((HttpRequest) start).uri().startsWith(Request.COMMIT_PATH);
-    return super.isContentLengthInvalid(start, isCommit ? maxContentLength : SMALL_BODY_BYTES);
+    return super.isContentLengthInvalid(start, maxBodyBytes);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    if (message instanceof HttpRequest) {
+    if (message instanceof HttpRequest request) {
+      maxBodyBytes =
+          request.uri().startsWith(Request.COMMIT_PATH) ? MAX_COMMIT_BODY_BYTES : SMALL_BODY_BYTES;
       receivedBytes = 0;
     }
     if (message instanceof HttpContent content) {
       receivedBytes =
           Math.min(MAX_COMMIT_BODY_BYTES, receivedBytes + content.content().readableBytes());
       int missingBytes = Math.max(0, receivedBytes - SMALL_BODY_BYTES - chargedBytes);
-      if (!budget.tryAcquire(missingBytes)) {
+      if (receivedBytes > maxBodyBytes || !budget.tryAcquire(missingBytes)) {
         content.release();
-        throw new IOException("The memory for request bodies is exhausted");
+        throw new IOException("The body exceeds its limit, or the memory for request bodies");
       }
       chargedBytes += missingBytes;
     }

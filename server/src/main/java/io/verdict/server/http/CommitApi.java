@@ -63,7 +63,9 @@ final class CommitApi {
                 CompletableFuture.failedFuture(
                     failure instanceof TimeoutException
                         ? HttpError.createUnavailable(
-                            "The node reached no quorum within " + ADMISSION_TIMEOUT_MILLIS + " ms")
+                            "The node found no quorum, or no cluster version 2, within "
+                                + ADMISSION_TIMEOUT_MILLIS
+                                + " ms")
                         : failure))
         .thenCompose(openProducer -> startCommit(openProducer, authorized.join()))
         .thenApplyAsync(CommitResponses::describeOutcome, request.executor());

@@ -14,7 +14,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LossMeter {
   private static final int WINDOW_SAMPLE_COUNT = 7;
-  private static final int MARGIN_PER_MILLE = 8;
+
+  /** Losing 5% of its packets made a broker retransmit 7 or 8 of 1000, and healthy ones up to 2. */
+  private static final int MAX_HEALTHY_PER_MILLE = 5;
+
   private static final int LOGGED_PER_MILLE = 2;
   private static final int LOG_INTERVAL_SAMPLE_COUNT = 25;
   private static final Logger LOG = LoggerFactory.getLogger(LossMeter.class);
@@ -40,7 +43,7 @@ public final class LossMeter {
 
   /** Returns whether a node's loss is far above {@code peerPerMille}, the highest of its peers. */
   public static boolean isExcessive(int ownPerMille, int peerPerMille) {
-    return ownPerMille > 2 * peerPerMille + MARGIN_PER_MILLE;
+    return ownPerMille > Math.max(MAX_HEALTHY_PER_MILLE, 3 * peerPerMille);
   }
 
   private void addSample() {
