@@ -135,7 +135,9 @@ final class ImpairmentDetector {
     return cause == Cause.UNRESPONSIVE
         || cause == Cause.DISK
         || (streamWitnesses(session, evidence).anyMatch(witness -> !witness.isImpaired())
-            && !(cause == Cause.SLOW && isOverloadedByPeer(session, evidence, nowNanos)));
+            && (cause != Cause.SLOW
+                || (session.service.isConfirmed(nowNanos)
+                    && !isOverloadedByPeer(session, evidence, nowNanos))));
   }
 
   /** A broker that became slow by taking over a peer's load would only pass that load on. */

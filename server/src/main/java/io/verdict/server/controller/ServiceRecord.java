@@ -56,6 +56,11 @@ final class ServiceRecord {
     return nowNanos - symptomSeenNanos < timing.getReportIntervalNanos();
   }
 
+  /** Returns whether the other brokers have had time to report a change that affects them all. */
+  boolean isConfirmed(long nowNanos) {
+    return nowNanos - onsetNanos >= 2 * timing.getProbeIntervalNanos();
+  }
+
   boolean isBackoffOver(long nowNanos) {
     return !demoted && nowNanos >= backoffEndNanos;
   }

@@ -98,7 +98,9 @@ public final class ServiceReporter {
     return false;
   }
 
+  /** A small rise counts if it is a multiple, because it raises what others' round trips may be. */
   private boolean isChanged(long sentNanos, long currentNanos) {
-    return Math.abs(currentNanos - sentNanos) > sentNanos / 4 + timing.getProbeIntervalNanos() / 8;
+    return Math.abs(currentNanos - sentNanos) > sentNanos / 4 + timing.getProbeIntervalNanos() / 8
+        || currentNanos > 3 * sentNanos + timing.getProbeIntervalNanos() / 32;
   }
 }
