@@ -30,7 +30,7 @@ interrupted and closed clients, security, the HTTP API, input limits and perform
 project's own tests cover those.
 
 A second model that had written none of the code compared this list with the requirements, the README and
-`docs/guarantees.md` at a6dfc35, and made the runs from 12 on. The check also leaves out these:
+`docs/guarantees.md` at a6dfc35, and made runs 12 to 14. The check then also left out these; [release 0.2.0](#release-020) added some:
 
 | Source | Not checked |
 |---|---|
@@ -299,3 +299,100 @@ also reverted together and run on 2,000 fresh seeds (700000 to 700599, 710000 to
 | `FullDiskBufferTest` no longer expects a failure at the buffer's limit | Yes. The store now refuses log entries instead of halting, which `ShardStoreTest` covers. |
 | `AnswerChecker` excuses a commit call only for a producer outage within its 10 s (7404d53) | Stricter. The new interval is a subset of the old one for both `LATE_ANSWER` and `MISSING_ANSWER`, stock producers are unchanged, and two new corruptions cover it. A short pause within the 10 s still excuses any delay. |
 | `NodeFaults.waitForNodes` polls each node separately, and ends a fault when the first successful poll was sent (a6dfc35) | Yes. The assertions, the workload and the 2 min timeout are the same, and the old end was wrong. The earlier end makes "a call was pending" easier to meet, but only the report uses it. The checker's outage still ends at each node's reply, and no longer at the slowest one's. Two claims in its journal entry are not exact: a reply is now noticed up to 20 ms later, or after another node's faults are restored; and T14's last figure can also fall, since calls that begin between the two ends no longer count. |
+
+## Release 0.2.0
+
+The commit path was rebuilt after ee0c07c: gateways and votes, deferrals, fast failover, link routing, random producer
+ids and compaction. A third model that had written none of it extended the check, read that code and reviewed the changed tests.
+
+### What the check gained
+
+| Promise | Source | How it is tested |
+|---|---|---|
+| Atomic commits across topics | brief; 4 | Each record goes to one of three topics. |
+| Keys and fencing hold across processes | 5, 8 | Two processes with one monotonic clock contend for a tenth of the keys and for two transactional ids. |
+| Stock producers get atomicity, order, fencing and their real offsets | Kafka compatibility | Six transactional and two idempotent ones. Their request timeout of 1.5 s makes retries overlap. |
+| An HTTP commit answers for its key | HTTP commit | Each key goes to two nodes, or to a node and a native producer. |
+| A partition with a quorum keeps committing | 3 | `UNAVAILABLE_PARTITION`: only failures for 10 s. |
+| A deferral keeps the order and reports final offsets | 4 | One scenario in 20 stays open for up to 1.3 s after each flush. |
+| An end offset covers every earlier commit | Kafka compatibility | `STALE_END_OFFSET`, from a query every 20 ms. |
+| Compaction keeps a key's latest record at its offset | compaction | One topic has unique keys, and is compacted continually. |
+| A loaded cluster can be upgraded node by node | changelog | `run-faults upgrade`, with the released client. |
+
+`REAL_TIME_ORDER` used to count a commit from the return of its call. That call now waits until a deferred transaction has its
+offsets, which would hide the very race. So it counts from the first answer or delivery that any client received.
+
+To show that the check reaches the new code, one 75 s run had two planted bugs: writes passed on old evidence, and the shard ignored its
+deferral marks. It reported 102 `REAL_TIME_ORDER`, 3 `STALE_END_OFFSET` and 8,754 `OFFSET_CONFLICT`.
+
+Still not checked here: separate machines, 60 brokers and 40,000/s with this release; killed producers; a majority of full disks;
+security; backup and restore; replaced keys and tombstones; and the clients of `docs/integration.md`.
+
+### Runs
+
+All ran on one shared machine, at load averages of up to 180, with 3 controllers and 3 to 6 brokers and no background load. They offered
+400 to 800 scenarios a second, and run 24 offered 2,000. **All passed**, and `verdict audit` found no disagreement. Runs 15 and 16 used the earlier recorder.
+The last three columns are the longest waits, the last two while the quorums were reachable.
+
+| Run | Commit | Schedule | Records read | Commit call | Resolution | Delivery |
+|---|---|---|---|---|---|---|
+| 15 | 7156492 | `crashes` | 192,388 | 5.5 s | 2.1 s | 9.5 s |
+| 16 | 7156492 | `upgrade` | 257,098 | 2.3 s | 2.3 s | 9.0 s |
+| 17 | f6d7ca2 | `partial`, the first 8 faults | 373,555 | 5.2 s | 1.2 s | 9.7 s |
+| 18 | f6d7ca2 | `upgrade` | 230,942 | 1.8 s | 1.3 s | 10.3 s |
+| 19 | d99fc96 | `crashes`, with 7 losses of the quorum | 290,666 | 9.1 s | 0.7 s | 5.1 s |
+| 20 | 43d2e3d | `storm`, without clock skew | 167,589 | 2.5 s | 1.7 s | 5.2 s |
+| 21 | f84c773 | `partial` | 554,437 | 1.3 s | 1.2 s | 5.1 s |
+| 22 | 4f3e6c2 | five of six nodes upgraded, with wipes of old and new ones, and then returned to ee0c07c | 235,616 | 1.2 s | 0.7 s | 5.1 s |
+| 23 | 5c9badd | `crashes` | 263,429 | 9.1 s | 0.8 s | 5.2 s |
+| 24 | ef40453 | `storm` | 442,910 | 2.7 s | 1.0 s | 5.2 s |
+| 25 | fcfbb00 | `crashes` | 204,518 | 9.1 s | 0.9 s | 5.1 s |
+| 26 | fcfbb00 | `upgrade` | 306,907 | 1.0 s | 0.8 s | 5.1 s |
+
+- In runs 17 and 18, every delivery above 5.6 s was among the consumer's first, so it measures that JVM's start.
+- The recorder nearly always has one transaction that stays open for its 5 s timeout, on a busy producer. In run 21 the delivery p50, p90 and p99
+  were 8 ms, 1.0 s and 4.2 s. A deferral cannot help once that producer has ended a later transaction in the partition, as promise 6 now says.
+- At most 132 positions of a run had `UNKNOWN_OFFSET`, and none was wrong.
+- A further upgrade, under the released `bench`, replaced the brokers while the old controllers advised relayed commits. No checkout failed.
+- The 13 scripts that reproduced faults of ee0c07c all passed at 7156492 or f6d7ca2. Two were changed only in their ports; one of those
+  still failed on ee0c07c, and the other still logged its injected failure.
+
+### Findings
+
+| | Found by | Defect | State |
+|---|---|---|---|
+| 9 | reading; a simulator test | A commit waited for its producer's deferred transaction until it was aborted after 8 s. Two such transactions could wait for each other, on a healthy cluster. | fixed in dbe73fa |
+| 10 | `PRODUCER_LOST` in run 17; a simulator test | A change of gateway looked like a disconnection. A 400 ms pause of the gateway, or a slow one, aborted a live producer's flushed transaction in 5 to 7 of 12 timings. | fixed in 64b749a |
+| 11 | reading; `curl` | One HTTP commit to a missing topic delayed all others on that node by 1 s. | fixed in 6a1efce |
+| 12 | reading; a simulator test | **Lost data.** A delayed DeleteRecords with an explicit offset deleted records of a recreated topic. | fixed in 8911c69 |
+| 13 | run 25 | In the second before a wiped broker served, 6 valid HTTP commits got `UNKNOWN` with the permanent reason `REJECTED`. By reading, the fix of finding 11 consults metadata that is still empty. | open |
+
+No violation describes findings 10 and 13, because an abort or an `UNKNOWN` breaks no promise. They showed in the report's counts by reason, so read those too.
+
+The reading found no counter-example to the safety of deferrals, their evidence and marks, a successor's deferrals, votes from deposed
+leaders or through two gateways, local aborts, or authorization through gateways and tunnels.
+
+Mistakes in the check: the script first ignored a fault that could not be injected, so run 17 lacked its throttle and run 20 its clock skew. It now
+fails. In run 23, HTTP records had no key, so the compacted topic refused most HTTP commits.
+
+### Changed tests
+
+Every test, checker and workload of ee0c07c that changed up to fcfbb00 was compared. Those not listed are as strict, or stricter.
+
+| Change | As strict as before? |
+|---|---|
+| `SafetyMonitor` did not see answers inside gateway and tunnel messages | No. It decodes them now; the reviewer wrote that change. |
+| `CongestionTest` lost its refusal of `beginTransaction`; `CommitRelayTest` was deleted, although an upgrade still relays commits | No. Both have replacements now. |
+| `workloads/handover` had two handovers instead of three | No. It is restored. |
+| `TimeLimits` reads the product's constants, and checks 2.4 s instead of 5 s | Stricter, now that a test pins the values. |
+| `FailoverTest` lets a pause of 0.7 to 1.7 s move leaderships | No, by design. It still asserts that the broker stays alive. |
+| `FaultProfilesIT` expects readers to pass a live producer's transaction | Its limits for killed and paused producers can now be met by a deferral alone. `FailureScenarioTest` still checks the times of those aborts. |
+| `ShardRecoveryTest` expects an error instead of `FENCED`; `OpenTransactionTest` lets a live transaction survive restarts; `KafkaClientsIT` expects the log end with `read_uncommitted` | Yes. Each follows a deliberate change. |
+| `NodeIdentityTest` disables routing; `ClusterClientTest` drops votes; `LogIndexTest` retains 20 KiB; two client tests flush first | Yes. Each restores its premise, with the same assertions. |
+| `workloads/checkout` polls every 1 ms instead of 5 ms | It lowers the latency, so both sides of a comparison need it. |
+| New tests that changed later: simulated Kafka clients avoid the broker that has just failed; `DegradedNodesIT` restarts its broker first | Yes. The limits and assertions are the same. |
+| The new `PartitionLeadershipTest` no longer asserts a measured round trip of 2,600 ms | No, but it asserts the demotion for 30 s instead of 10 s. |
+
+`docs/guarantees.md` promises less in five places: a restore or recovery may lose outcomes and keys, and says so; compaction and DeleteRecords remove
+records; timeouts do not run while all of a partition's replicas are down; the round trip that causes refusals includes the gateway; and
+the limits of 2 s and 2.4 s assume the default timing.
