@@ -2,6 +2,7 @@ package io.verdict.server.http;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,11 @@ final class PartitionChecker {
   }
 
   private int readPartitionCount(ObservedNode.Loop loop, String topicName) {
-    TopicMetadata topic = loop.context().cluster().getMetadata().getTopic(topicName);
+    ClusterMetadata metadata = loop.context().cluster().getMetadata();
+    if (metadata.getVersion() == 0) {
+      throw HttpError.createUnavailable("The node has not received the metadata yet");
+    }
+    TopicMetadata topic = metadata.getTopic(topicName);
     if (topic == null) {
       return 0;
     }

@@ -64,11 +64,18 @@ final class LoadContext {
   /** Calls {@code handler} with either the result or the root cause of the failure. */
   <T> void handleCompletion(
       CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+    Thread loopThread = Thread.currentThread();
     var unused =
         future.handle(
             (result, failure) -> {
               Throwable cause = failure == null ? null : Throwables.getRootCause(failure);
-              runGuarded(() -> handler.accept(result, cause));
+              Runnable task = () -> runGuarded(() -> handler.accept(result, cause));
+              // The client's watchdog ends an overdue call on a thread of its own.
+              if (Thread.currentThread().equals(loopThread)) {
+                task.run();
+              } else {
+                loop.execute(task);
+              }
               return null;
             });
   }
