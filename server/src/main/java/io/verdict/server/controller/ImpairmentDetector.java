@@ -11,6 +11,7 @@ import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,16 +147,23 @@ final class ImpairmentDetector {
     int nodeId = session.identity.nodeId();
     long roundTripNanos = evidence.getRoundTripNanos(nodeId);
     long limitNanos = timing.getOverloadedRoundTripNanos();
-    return (roundTripNanos < limitNanos && leadsForPeer(nodeId))
+    // A load that has slowed two brokers would, with both their shares, overwhelm the third.
+    return leadsForPeer(nodeId, peerId -> roundTripNanos < limitNanos || wasDemotedAsSlow(peerId))
         || (roundTripNanos < 2 * limitNanos
             && streamWitnesses(session, evidence)
                 .anyMatch(witness -> session.service.followsDemotionOf(witness, nowNanos)));
   }
 
-  private boolean leadsForPeer(int nodeId) {
+  private boolean wasDemotedAsSlow(int nodeId) {
+    BrokerSession session = liveness.getUpSession(nodeId);
+    return session != null && session.service.wasDemotedAsSlow();
+  }
+
+  private boolean leadsForPeer(int nodeId, IntPredicate matchesPeer) {
     return metadata.getPartitions().stream()
-        .anyMatch(
-            partition -> partition.leaderId() == nodeId && partition.targetNodeIds()[0] != nodeId);
+        .filter(partition -> partition.leaderId() == nodeId)
+        .mapToInt(partition -> partition.targetNodeIds()[0])
+        .anyMatch(preferredId -> preferredId != nodeId && matchesPeer.test(preferredId));
   }
 
   private Stream<ServiceRecord> streamWitnesses(BrokerSession session, ServiceEvidence evidence) {

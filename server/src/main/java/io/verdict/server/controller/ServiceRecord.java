@@ -52,6 +52,10 @@ final class ServiceRecord {
     return demoted;
   }
 
+  boolean wasDemotedAsSlow() {
+    return wasDemotedAsSlow;
+  }
+
   boolean hasRecentSymptom(long nowNanos) {
     return nowNanos - symptomSeenNanos < timing.getReportIntervalNanos();
   }

@@ -200,6 +200,26 @@ class PartitionLeadershipTest {
   }
 
   @Test
+  void movesPartitionWhoseBacklogGrowsOnEveryLeaderOnce() {
+    PartitionMetadata hot = listLeaderships(broker).get(0);
+    SimulatedNode previousLeader = broker;
+    int delayMillis = 0;
+    for (int step = 0; step < 150; step++) {
+      SimulatedNode leader = scenario.cluster.findLeader(hot.groupId());
+      if (leader != null && !leader.equals(previousLeader)) {
+        scenario.network.setSendDelay(previousLeader.getHost(), ofMillis(0));
+        previousLeader = leader;
+        delayMillis = 0;
+      }
+      delayMillis = Math.min(600, delayMillis + 20);
+      scenario.network.setSendDelay(previousLeader.getHost(), ofMillis(delayMillis));
+      scenario.runFor(ofMillis(100));
+    }
+    assertThat(scenario.cluster.getMetadata().getPartition(hot.groupId()).leaderEpoch())
+        .isEqualTo(hot.leaderEpoch() + 1);
+  }
+
+  @Test
   void movesNothingWhenSaturationSpreadsRoundTrips() {
     long epochSum = sumLeaderEpochs();
     List<SimulatedNode> cell = scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId());
