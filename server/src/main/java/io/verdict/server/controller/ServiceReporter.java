@@ -33,6 +33,7 @@ public final class ServiceReporter {
 
   private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0);
   private long nextReportNanos;
+  private long noBacklogNanos;
 
   /** Starts reporting; every loop of a broker needs one reporter. */
   public ServiceReporter(LoopContext context, PeerMonitor peers, LogStore logStore) {
@@ -41,6 +42,7 @@ public final class ServiceReporter {
     this.logStore = logStore;
     timing = new ReplicationTiming(context.cluster().getTiming());
     lossMeter = context.loopIndex() == 0 ? new LossMeter(context.loop(), timing) : null;
+    noBacklogNanos = context.loop().getActiveNanos();
     peers.addListener(this::sendReportIfDue);
   }
 
@@ -74,7 +76,12 @@ public final class ServiceReporter {
     if (lossMeter == null) {
       return new ServiceReport(measurements, 0, 0);
     }
-    long stallNanos = logStore.getServiceStallNanos();
+    long nowNanos = context.loop().getActiveNanos();
+    if (!logStore.isBacklogged()) {
+      noBacklogNanos = nowNanos;
+    }
+    // A backlog refuses writes, and may wait for work that is not the log's, such as a key store's.
+    long stallNanos = Math.max(logStore.getServiceStallNanos(), nowNanos - noBacklogNanos);
     return new ServiceReport(
         measurements,
         stallNanos > timing.getDiskTimeoutNanos() / 3 ? stallNanos : 0,
