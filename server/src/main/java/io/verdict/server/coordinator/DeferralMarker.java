@@ -102,7 +102,8 @@ final class DeferralMarker {
   }
 
   void handleMarks(Connection follower, DeferralMarks message) {
-    message.lastTransactionIds().forEach(this::addMark);
+    // A former leader may get these. It must pass them on, since it later sends only new marks.
+    markTransactions(message.lastTransactionIds());
     horizonMillis = Math.max(horizonMillis, message.horizonMillis());
     if (!message.needsHorizon()) {
       return;
