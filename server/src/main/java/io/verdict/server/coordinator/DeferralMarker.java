@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import com.google.common.collect.Iterables;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.StableCommit;
 import io.verdict.protocol.message.EvidenceMessage.DeferralMarks;
 import io.verdict.protocol.message.EvidenceMessage.MarkHorizon;
@@ -163,7 +164,8 @@ final class DeferralMarker {
   private void sendMarks(List<TransactionId> ids) {
     if (leaderConnection != null && leaderConnection.supportsVersion(Versions.V2)) {
       leaderConnection.send(
-          new DeferralMarks(state.get().getShard(), ids, horizonMillis, needsHorizon));
+          new DeferralMarks(
+              GroupIds.getShard(replica.getGroupId()), ids, horizonMillis, needsHorizon));
     }
   }
 

@@ -1,8 +1,10 @@
 package io.verdict.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.reflect.Reflection;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.EvidenceMessage.DeferralMarks;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.TransactionId;
@@ -17,9 +19,11 @@ class DeferralMarkerTest {
   /** The follower is the only replica in both the deferral's majority and the commit's. */
   @Test
   void raceFormerLeaderReceivesAMarkBeforeItsOwnEvidenceRead() {
-    ShardState state = new ShardState(0, 1, null, new byte[0]);
-    Replica follower = Reflection.newProxy(Replica.class, (proxy, method, arguments) -> false);
-    DeferralMarker marker = new DeferralMarker(2, follower, () -> state);
+    Replica follower =
+        Reflection.newProxy(
+            Replica.class, (proxy, method, arguments) -> GroupIds.getShardGroupId(0));
+    DeferralMarker marker =
+        new DeferralMarker(2, follower, () -> fail("Marking reads no shard state"));
     marker.onLeaderConnection(createConnection(leaderMarks));
     TransactionId id = new TransactionId(7, 0, 0, 46);
 
