@@ -15,6 +15,8 @@ Most probes sit in the transport and the dispatcher, so replacing the commit pat
 Without faults, less than 2% of the median is unexplained. Pacing is only bounded, not measured, because nothing records
 when a packet reached the socket. The network and a node's queue in front of it are one stage for the same reason.
 
+In one pair of 20 s runs at 40,000/s, the median was 69 ms without sampling and 70 ms with it, at 729 and 730 µs of server CPU.
+
 ## What it showed
 
 60 brokers on separate machines at 40,000/s, consumers without a poll interval, one run each. Milliseconds at the median / in the slowest 1%.
