@@ -1,5 +1,6 @@
 package io.verdict.testkit.cluster;
 
+import io.verdict.protocol.codec.MalformedDataException;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
@@ -49,7 +50,11 @@ final class SafetyMonitor {
     if (message instanceof ClientResponse response) {
       inspectMessage(MessageCodec.INSTANCE.decode(response.message()));
     } else if (message instanceof TunnelData data) {
-      inspectMessage(MessageCodec.INSTANCE.decode(data.message()));
+      try {
+        inspectMessage(MessageCodec.INSTANCE.decode(data.message()));
+      } catch (MalformedDataException ignored) {
+        // A client may put any bytes in a tunnel, and those state no outcome.
+      }
     } else if (message instanceof CoordinatorMessage.PushOutcome push) {
       checkOutcome(push.transactionId(), push.committed());
     } else if (message instanceof CoordinatorMessage.TransactionStatus status
