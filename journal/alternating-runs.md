@@ -124,3 +124,17 @@ probably failed in those two runs. Their histories were not kept.
 
 A delay of 200 ms on one broker or one controller, and any commit after fcfbb00. The measured times are
 shorter than the 5 minutes of a headline figure.
+
+## Leads on the storm's onset
+
+Single runs of `failures` on the stand-in, on another 32-core machine.
+
+| Variant | Result |
+|---|---|
+| fcfbb00 | Commits fell from 40,000/s to 10,000/s in the storm's first second, and stayed at 9,000 to 25,000/s for 10 s, with 10 demotions and 3 elections. Later they stayed below the offered rate at a commit p50 of 686 ms; 101,659 checkouts failed |
+| The baseline | Commits fell to 16,000/s and were above the offered rate 8 s later. Its backlog reached 134,000 under the failures |
+| No deferral, and a fixed admission target of 1 s | It fell behind in the cold ramp, before any fault, with about 30 demotions and 90 links wrongly judged failed. So it shows nothing about either change |
+
+Two mechanisms are suspect. While 65 JVMs compile, pauses pass for faults, and each demotion or detour adds resends and cold code.
+And `AdmissionController` freezes its baseline while a limit is in force, so the storm's longer round trips count as a queue.
+Neither was confirmed.

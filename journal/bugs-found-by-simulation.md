@@ -132,6 +132,25 @@ and the fix, and the check no longer has that allowance.
 
 At 990466e all 29 planted bugs were caught. The last was `open-returns-before-propagation`, at seed 783.
 
+## 129,000 seeds at fcfbb00
+
+The first long run with gateways, deferrals, demotion, Kafka-protocol clients and lasting partial failures. 14 seeds failed.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 9234444 | `Committed` reported offset 191 for a record at 194 | A replica sent its deferral mark to the former leader. That one stored it without passing it on, and then skipped it as known in its own evidence read. The new leader called the offsets final | fixed, `DeferralMarkerTest` |
+| 9041277, 9161197, 9092718 | no commit while a key store stalls | On a node with both roles the store blocks checkpoints, so the log refuses writes, but only the controller was demoted | fixed, `CombinedNodeTest` |
+| 9172629 | a producer does not open | Its first gateway is cut off but answers probes, and the producer tries no other node; by reading, because the stale metadata lists the other brokers as demoted. `GatewayPool` should use the bootstrap servers when its gateway shows no quorum | **open** |
+| 9061553 | one call is refused 2.2 s after a broker is cut off | probably the same gateway choice | **open** |
+| 9212187 | one call returns `UNKNOWN` after 0.8 s | the isolated node was still the relay of another broker, which was then declared down | **open** |
+| 9032712, 9092106, 9133966, 9153858 | a call is admitted 2.403 to 2.412 s after the quorum's loss | The manual counts 2.4 s from the last confirmation, which can arrive after the loss; the check counts from the loss. The evidence should expire one round trip earlier | **open** |
+| 9153805 | a reader waits over 10 s for an open transaction after the faults | not examined; promise 6 allows the timeout plus 15 s | **open** |
+| 9176224 | a Kafka producer does not commit within 20 s while one process is slow | not examined | **open** |
+| 9057441 | `EXPIRED_COMMIT` | The check's error: it counts from the client's begin, and this stock transaction's first write was accepted 22 s later | the check is unchanged |
+
+The three stall seeds and 9234444 pass on fcfbb00 with only their fixes applied. The wrong offset appeared once in 129,000
+seeds, after reviews by reading had found nothing and about 13,000 earlier seeds had passed.
+
 ## Failures that were the simulation's own
 
 - A worker slept through a disk stall that had been ended early (0.7% of the seeds).
