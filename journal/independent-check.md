@@ -348,13 +348,15 @@ The last three columns are the longest waits, the last two while the quorums wer
 | 24 | ef40453 | `storm` | 442,910 | 2.7 s | 1.0 s | 5.2 s |
 | 25 | fcfbb00 | `crashes` | 204,518 | 9.1 s | 0.9 s | 5.1 s |
 | 26 | fcfbb00 | `upgrade` | 306,907 | 1.0 s | 0.8 s | 5.1 s |
+| 27 | fe33c02 | `partial`, and then a wiped rack | 580,211 | 2.2 s | 1.1 s | 5.1 s |
 
 - In runs 17 and 18, every delivery above 5.6 s was among the consumer's first, so it measures that JVM's start.
 - The recorder nearly always has one transaction that stays open for its 5 s timeout, on a busy producer. In run 21 the delivery p50, p90 and p99
   were 8 ms, 1.0 s and 4.2 s. A deferral cannot help once that producer has ended a later transaction in the partition, as promise 6 now says.
 - At most 132 positions of a run had `UNKNOWN_OFFSET`, and none was wrong.
 - A further upgrade, under the released `bench`, replaced the brokers while the old controllers advised relayed commits. No checkout failed.
-- The 13 scripts that reproduced faults of ee0c07c all passed at 7156492 or f6d7ca2. Two were changed only in their ports; one of those
+- The 13 scripts that reproduced faults of ee0c07c all passed at 7156492 or f6d7ca2. At fe33c02, 11 passed again; the oversized
+  stock transaction and the limit of transactional ids were not repeated. Two were changed only in their ports; one of those
   still failed on ee0c07c, and the other still logged its injected failure.
 
 ### Findings
@@ -365,7 +367,7 @@ The last three columns are the longest waits, the last two while the quorums wer
 | 10 | `PRODUCER_LOST` in run 17; a simulator test | A change of gateway looked like a disconnection. A 400 ms pause of the gateway, or a slow one, aborted a live producer's flushed transaction in 5 to 7 of 12 timings. | fixed in 64b749a |
 | 11 | reading; `curl` | One HTTP commit to a missing topic delayed all others on that node by 1 s. | fixed in 6a1efce |
 | 12 | reading; a simulator test | **Lost data.** A delayed DeleteRecords with an explicit offset deleted records of a recreated topic. | fixed in 8911c69 |
-| 13 | run 25 | In the second before a wiped broker served, 6 valid HTTP commits got `UNKNOWN` with the permanent reason `REJECTED`. By reading, the fix of finding 11 consults metadata that is still empty. | open |
+| 13 | run 25 | In the second before a wiped broker served, 6 valid HTTP commits got `UNKNOWN` with the permanent reason `REJECTED`. By reading, the fix of finding 11 consults metadata that is still empty. | changed in fe33c02, without a test; not seen in run 27 |
 
 No violation describes findings 10 and 13, because an abort or an `UNKNOWN` breaks no promise. They showed in the report's counts by reason, so read those too.
 
