@@ -368,11 +368,13 @@ The last three columns are the longest waits, the last two while the quorums wer
 | 11 | reading; `curl` | One HTTP commit to a missing topic delayed all others on that node by 1 s. | fixed in 6a1efce |
 | 12 | reading; a simulator test | **Lost data.** A delayed DeleteRecords with an explicit offset deleted records of a recreated topic. | fixed in 8911c69 |
 | 13 | run 25 | In the second before a wiped broker served, 6 valid HTTP commits got `UNKNOWN` with the permanent reason `REJECTED`. By reading, the fix of finding 11 consults metadata that is still empty. | changed in fe33c02, without a test; not seen in run 27 |
+| 14 | a reproduction at fe33c02 | Seconds after one controller's reads stalled, `verdict health` reported an outage of 2 shards, although their leaders had moved and all 50 commits had succeeded. Seen in one of two runs. | open; cause unknown |
 
 No violation describes findings 10 and 13, because an abort or an `UNKNOWN` breaks no promise. They showed in the report's counts by reason, so read those too.
 
 The reading found no counter-example to the safety of deferrals, their evidence and marks, a successor's deferrals, votes from deposed
-leaders or through two gateways, local aborts, or authorization through gateways and tunnels.
+leaders or through two gateways, local aborts, or authorization through gateways and tunnels. **The reading and the runs both missed one**,
+which was fixed after run 27: a former shard leader did not pass on a deferral mark that it had received (`DeferralMarkerTest`).
 
 Mistakes in the check: the script first ignored a fault that could not be injected, so run 17 lacked its throttle and run 20 its clock skew. It now
 fails. In run 23, HTTP records had no key, so the compacted topic refused most HTTP commits.
