@@ -151,6 +151,12 @@ The first long run with gateways, deferrals, demotion, Kafka-protocol clients an
 The three stall seeds and 9234444 pass on fcfbb00 with only their fixes applied. The wrong offset appeared once in 129,000
 seeds, after reviews by reading had found nothing and about 13,000 earlier seeds had passed.
 
+With both fixes (2978265), 2 of 31,000 further seeds failed, neither examined: in 10171177 a commit takes over 10 s while a
+client's link has failed, and in 10131659 a Kafka producer's takes over 20 s with a slow sender.
+
+At fcfbb00, seeds caught 46 of the 47 planted bugs that they check. `resolve-needs-the-leader` survived 2,000 seeds, so
+link routing has probably made `RequestForwarder` redundant for new clients.
+
 ## Failures that were the simulation's own
 
 - A worker slept through a disk stall that had been ended early (0.7% of the seeds).
