@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.NodeTiming;
 import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,8 @@ final class OffsetsTopicCreator {
             OffsetsTopic.NAME,
             PARTITION_COUNT,
             selectReplicationFactor(cluster.getMetadata()),
-            Map.of("segment.bytes", SEGMENT_BYTES, "retention.bytes", SEGMENT_BYTES)),
+            new TreeMap<>(
+                Map.of("segment.bytes", SEGMENT_BYTES, "retention.bytes", SEGMENT_BYTES))),
         /* validateOnly= */ false,
         new NodeTiming(cluster.getTiming()).getDelegatedRequestTimeoutNanos(),
         response -> {
