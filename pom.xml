@@ -20,9 +20,12 @@
 
   <modules>
     <module>protocol</module>
+    <module>runtime</module>
+    <module>testkit</module>
     <module>client</module>
     <module>server</module>
-    <module>testkit</module>
+    <module>bench</module>
+    <module>simulation</module>
     <module>cli</module>
     <module>independent-check</module>
   </modules>
@@ -85,7 +88,22 @@
       </dependency>
       <dependency>
         <groupId>io.verdict</groupId>
+        <artifactId>verdict-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.verdict</groupId>
         <artifactId>verdict-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.verdict</groupId>
+        <artifactId>verdict-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.verdict</groupId>
+        <artifactId>verdict-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -27,7 +27,11 @@
     </dependency>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-testkit</artifactId>
+      <artifactId>verdict-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.verdict</groupId>
+      <artifactId>verdict-simulation</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -10,7 +10,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>verdict-independent-check</artifactId>
-  <description>A recorder and checker that share no code with the testkit.</description>
+  <description>A recorder and checker that share no code with bench or its history checker.</description>
 
   <dependencies>
     <dependency>

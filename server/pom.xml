@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-protocol</artifactId>
+      <artifactId>verdict-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>io.verdict</groupId>
@@ -65,6 +65,11 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.verdict</groupId>
+      <artifactId>verdict-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -10,20 +10,12 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>verdict-testkit</artifactId>
-  <description>The deterministic simulator, the load generator and the history checker.</description>
+  <description>The deterministic simulator and the history checker.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.verdict</groupId>
-      <artifactId>verdict-client-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.verdict</groupId>
-      <artifactId>verdict-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
+      <artifactId>verdict-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>org.roaringbitmap</groupId>

@@ -1,14 +1,14 @@
 package io.verdict.cli;
 
+import io.verdict.bench.Benchmark;
+import io.verdict.bench.BenchmarkOptions;
+import io.verdict.bench.BenchmarkReport;
+import io.verdict.bench.DriverType;
+import io.verdict.bench.FaultSchedule;
+import io.verdict.bench.Progress;
+import io.verdict.bench.Workload;
 import io.verdict.protocol.PropertiesFile;
 import io.verdict.protocol.net.Address;
-import io.verdict.testkit.workload.Benchmark;
-import io.verdict.testkit.workload.BenchmarkOptions;
-import io.verdict.testkit.workload.BenchmarkReport;
-import io.verdict.testkit.workload.DriverType;
-import io.verdict.testkit.workload.FaultSchedule;
-import io.verdict.testkit.workload.Progress;
-import io.verdict.testkit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package io.verdict.cli;
 
+import io.verdict.bench.FaultSpec;
+import io.verdict.bench.fault.FaultClient;
+import io.verdict.bench.fault.FaultClient.Reply;
+import io.verdict.bench.fault.FaultTarget;
 import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.message.FaultMessage.FaultStatus;
-import io.verdict.testkit.fault.FaultClient;
-import io.verdict.testkit.fault.FaultClient.Reply;
-import io.verdict.testkit.fault.FaultTarget;
-import io.verdict.testkit.workload.FaultSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.verdict.cli;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.runtime.FileDisk;
 import io.verdict.server.broker.PartitionEntries;
 import io.verdict.server.controller.MetadataRecord;
 import io.verdict.server.coordinator.StateLogEntry;
-import io.verdict.server.runtime.FileDisk;
 import io.verdict.server.wal.OfflineLogReader;
 import io.verdict.server.wal.OfflineLogReader.LogSummary;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.verdict.cli;
 
-import io.verdict.testkit.cluster.ClusterSimulation;
-import io.verdict.testkit.cluster.SimulationBatch;
-import io.verdict.testkit.cluster.SimulationResult;
+import io.verdict.simulation.ClusterSimulation;
+import io.verdict.simulation.SimulationBatch;
+import io.verdict.simulation.SimulationResult;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

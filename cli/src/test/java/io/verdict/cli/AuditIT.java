@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.verdict.bench.BenchmarkReport;
 import io.verdict.cli.TestCluster.CommandResult;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.Transaction;
@@ -12,7 +13,6 @@ import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.testkit.workload.BenchmarkReport;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;

@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.bench.BenchmarkReport;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
@@ -10,7 +11,6 @@ import io.verdict.client.Unknown;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.testkit.history.Event;
-import io.verdict.testkit.workload.BenchmarkReport;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;

@@ -2,11 +2,11 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.bench.BenchmarkReport;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.transaction.Handle;
-import io.verdict.testkit.workload.BenchmarkReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

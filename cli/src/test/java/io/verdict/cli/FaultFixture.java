@@ -3,13 +3,13 @@ package io.verdict.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import io.verdict.bench.Benchmark;
+import io.verdict.bench.BenchmarkOptions;
+import io.verdict.bench.BenchmarkReport;
+import io.verdict.bench.FaultSchedule;
+import io.verdict.bench.Workload;
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
-import io.verdict.testkit.workload.Benchmark;
-import io.verdict.testkit.workload.BenchmarkOptions;
-import io.verdict.testkit.workload.BenchmarkReport;
-import io.verdict.testkit.workload.FaultSchedule;
-import io.verdict.testkit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

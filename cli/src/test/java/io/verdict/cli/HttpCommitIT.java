@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.verdict.bench.FaultSchedule;
 import io.verdict.cli.HttpProbe.Reply;
-import io.verdict.testkit.workload.FaultSchedule;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,12 +2,12 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.testkit.workload.Benchmark;
-import io.verdict.testkit.workload.BenchmarkOptions;
-import io.verdict.testkit.workload.BenchmarkReport;
-import io.verdict.testkit.workload.DriverType;
-import io.verdict.testkit.workload.FaultSchedule;
-import io.verdict.testkit.workload.Workload;
+import io.verdict.bench.Benchmark;
+import io.verdict.bench.BenchmarkOptions;
+import io.verdict.bench.BenchmarkReport;
+import io.verdict.bench.DriverType;
+import io.verdict.bench.FaultSchedule;
+import io.verdict.bench.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

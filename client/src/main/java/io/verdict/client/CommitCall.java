@@ -36,7 +36,7 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
   }
 
   /** Aborts what can still be aborted locally, and returns what is then known. */
-  abstract Outcome giveUp(Unknown.Reason reason, String detail);
+  abstract Outcome abandonCall(Unknown.Reason reason, String detail);
 
   /**
    * Called on the event loop when the call's transaction has its outcome.
@@ -67,7 +67,7 @@ abstract sealed class CommitCall permits TransactionCommitCall, KeyedCommitCall 
   /** Ends the call now, unless it has ended. Returns its outcome. */
   final Outcome expireCall(Unknown.Reason reason, String detail) {
     Outcome earlier = outcome.get();
-    return earlier != null ? earlier : completeCall(giveUp(reason, detail));
+    return earlier != null ? earlier : completeCall(abandonCall(reason, detail));
   }
 
   /** Ends the call because its shard answered with an error that is not retriable. */

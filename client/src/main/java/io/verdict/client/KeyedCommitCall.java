@@ -74,7 +74,7 @@ final class KeyedCommitCall extends CommitCall {
   }
 
   @Override
-  Outcome giveUp(Unknown.Reason reason, String detail) {
+  Outcome abandonCall(Unknown.Reason reason, String detail) {
     Transaction current = attempt;
     if (current != null) {
       if (current.getOutcome() instanceof Committed committed) {

@@ -17,7 +17,7 @@ final class TransactionCommitCall extends CommitCall {
   }
 
   @Override
-  Outcome giveUp(Unknown.Reason reason, String detail) {
+  Outcome abandonCall(Unknown.Reason reason, String detail) {
     transaction.abortLocally(toAbortReason(reason), detail);
     FinalOutcome decided = transaction.getOutcome();
     return decided != null ? decided : new Unknown(transaction.getHandle(), reason, 1, detail);

@@ -92,11 +92,11 @@ final class TransactionRegistry {
 
   /** Throws {@link RefusedException} without taking a sequence number. */
   Transaction beginTransaction(@Nullable String key, long deadlineNanos) {
-    throwIfRefused(findOutage(selectShard(key)));
+    throwIfRefused(findAvailabilityError(selectShard(key)));
     synchronized (this) {
       int shard = selectShard(key);
-      throwIfRefused(findOutage(shard));
-      throwIfRefused(findOverload(shard));
+      throwIfRefused(findAvailabilityError(shard));
+      throwIfRefused(findOverloadError(shard));
       if (admission.isAnyBrokerSaturated(clock.getMonotonicNanos())) {
         throw CONGESTION_REFUSAL;
       }
@@ -107,15 +107,15 @@ final class TransactionRegistry {
   /** Returns why a call with {@code key} would be refused now, or null. It reserves nothing. */
   @Nullable RefusedException findRefusal(String key) {
     int shard = getKeyShard(key);
-    RefusedException outage = findOutage(shard);
-    return outage != null ? outage : findOverload(shard);
+    RefusedException error = findAvailabilityError(shard);
+    return error != null ? error : findOverloadError(shard);
   }
 
   /** Admits {@code call} and begins its first attempt, or does neither. */
   synchronized Transaction beginFirstAttempt(KeyedCommitCall call) {
     int shard = getKeyShard(call.handle.key());
-    throwIfRefused(findOutage(shard));
-    throwIfRefused(findOverload(shard));
+    throwIfRefused(findAvailabilityError(shard));
+    throwIfRefused(findOverloadError(shard));
     addCall(call, shard);
     return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
   }
@@ -123,7 +123,7 @@ final class TransactionRegistry {
   /** Begins a further attempt in the slot that {@code call} has held since its first. */
   synchronized Transaction beginNextAttempt(KeyedCommitCall call) {
     int shard = getKeyShard(call.handle.key());
-    throwIfRefused(findOutage(shard));
+    throwIfRefused(findAvailabilityError(shard));
     return addTransaction(shard, call.handle.key(), call.getAttemptDeadlineNanos());
   }
 
@@ -319,7 +319,7 @@ final class TransactionRegistry {
   }
 
   /** Takes no lock, so a refusal never waits for a thread that was preempted while holding it. */
-  private @Nullable RefusedException findOutage(int shard) {
+  private @Nullable RefusedException findAvailabilityError(int shard) {
     if (closed) {
       return CLOSED_REFUSAL;
     }
@@ -332,7 +332,7 @@ final class TransactionRegistry {
     return diskFullFlags.get(shard) != 0 ? diskFullRefusals[shard] : null;
   }
 
-  private synchronized @Nullable RefusedException findOverload(int shard) {
+  private synchronized @Nullable RefusedException findOverloadError(int shard) {
     if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
       return inFlightRefusal;
     }

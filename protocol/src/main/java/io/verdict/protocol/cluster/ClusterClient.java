@@ -143,7 +143,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   @Override
   public int selectResolverId(int shardGroupId) {
     int leaderId = getLeaderId(shardGroupId);
-    return hasQuorum(shardGroupId) ? leaderId : subscriptions.drawResponsiveId(leaderId);
+    return hasQuorum(shardGroupId) ? leaderId : subscriptions.selectRandomResponsiveId(leaderId);
   }
 
   @Override
@@ -253,7 +253,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     long nowNanos = loop.getActiveNanos();
     if (!subscriptions.areAllResponsive()
         || Arrays.stream(electedLeaders).anyMatch(leader -> nowNanos >= leader.quorumExpiryNanos)) {
-      int nodeId = subscriptions.drawResponsiveId(NodeIdentity.NO_NODE);
+      int nodeId = subscriptions.selectRandomResponsiveId(NodeIdentity.NO_NODE);
       Connection connection = pool.getConnection(nodeId, GroupIds.METADATA);
       if (connection != null) {
         connection.send(new GetDescription());

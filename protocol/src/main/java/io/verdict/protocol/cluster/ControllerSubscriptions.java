@@ -103,7 +103,7 @@ final class ControllerSubscriptions {
   }
 
   /** Returns a random controller that was heard from recently, or else {@code defaultId}. */
-  int drawResponsiveId(int defaultId) {
+  int selectRandomResponsiveId(int defaultId) {
     List<Subscription> candidates = subscriptions.stream().filter(this::isResponsive).toList();
     return candidates.isEmpty()
         ? defaultId

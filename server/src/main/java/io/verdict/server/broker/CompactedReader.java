@@ -48,7 +48,7 @@ final class CompactedReader {
     Chunk chunk = log.getChunk(offset);
     partition
         .getReplica()
-        .getLog()
+        .getLogReader()
         .readEntries(
             chunk.index(),
             /* maxBytes= */ 1,

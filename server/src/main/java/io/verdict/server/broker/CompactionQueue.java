@@ -1,7 +1,7 @@
 package io.verdict.server.broker;
 
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

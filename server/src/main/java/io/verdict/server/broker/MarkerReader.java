@@ -35,7 +35,7 @@ final class MarkerReader {
       return;
     }
     Replica replica = partition.getReplica();
-    long firstIndex = Math.max(request.firstIndex(), replica.getLog().getBaseIndex() + 1);
+    long firstIndex = Math.max(request.firstIndex(), replica.getLogReader().getBaseIndex() + 1);
     if (firstIndex > replica.getAppliedIndex()) {
       connection.send(createPage(request, replica, new EntryRange(firstIndex, List.of())));
     } else if (pendingReadCount >= MAX_PENDING_READS || !connection.isWritable()) {
@@ -43,7 +43,7 @@ final class MarkerReader {
     } else {
       pendingReadCount++;
       replica
-          .getLog()
+          .getLogReader()
           .readEntries(
               firstIndex,
               PAGE_BYTES,

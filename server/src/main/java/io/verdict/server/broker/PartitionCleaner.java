@@ -112,7 +112,7 @@ public final class PartitionCleaner {
     if (!config.isCompacted() && !log.hasChunks()) {
       return;
     }
-    List<Segment> segments = replica.getLog().getSegments();
+    List<Segment> segments = replica.getLogReader().getSegments();
     partition
         .getSegmentHeads()
         .readHeads(
@@ -198,7 +198,7 @@ public final class PartitionCleaner {
       return;
     }
     isPassRunning = true;
-    List<Segment> segments = replica.getLog().getSegments();
+    List<Segment> segments = replica.getLogReader().getSegments();
     partition
         .getSegmentHeads()
         .readHeads(

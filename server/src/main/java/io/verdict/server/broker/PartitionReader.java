@@ -103,7 +103,7 @@ public final class PartitionReader {
           }
         };
     replica
-        .getLog()
+        .getLogReader()
         .readEntriesFromTimestamp(
             timestamp,
             MIN_DISK_READ_BYTES,
@@ -120,7 +120,7 @@ public final class PartitionReader {
       return;
     }
     replica
-        .getLog()
+        .getLogReader()
         .readEntriesFromOffset(
             offset, maxBytes, range -> extractWrites(range, offset, maxBytes, callback));
   }
@@ -155,7 +155,7 @@ public final class PartitionReader {
   }
 
   private @Nullable ReadResult collectCachedBatches(long offset, int maxBytes, AbortedRange range) {
-    LogReader log = replica.getLog();
+    LogReader log = replica.getLogReader();
     BatchCollector collector = new BatchCollector(offset, maxBytes, range);
     long appliedIndex = replica.getAppliedIndex();
     for (long index = log.findCachedIndex(offset);
@@ -213,7 +213,7 @@ public final class PartitionReader {
     long nextIndex = range.firstIndex() + range.entries().size();
     if (writes.isEmpty() && !range.entries().isEmpty() && nextIndex <= replica.getAppliedIndex()) {
       replica
-          .getLog()
+          .getLogReader()
           .readEntries(
               nextIndex, readBytes, next -> extractWrites(next, offset, readBytes, callback));
     } else {

@@ -45,7 +45,7 @@ final class Retention {
   void loadLogStartOffset() {
     if (!partition.isDeleted()) {
       readHead(
-          replica.getLog().getSegments().get(0),
+          replica.getLogReader().getSegments().get(0),
           head -> advanceFirstWriteOffset(head.baseOffset()));
     }
   }
@@ -55,7 +55,7 @@ final class Retention {
    * while the remaining ones hold at least the retention size.
    */
   void applyRetention(long nowMillis, long wallClockMillis, TopicConfig config) {
-    List<Segment> segments = List.copyOf(replica.getLog().getSegments());
+    List<Segment> segments = List.copyOf(replica.getLogReader().getSegments());
     segmentHeads.trimCache(segments.get(0).baseIndex());
     loadLogStartOffset();
     boolean isRollDue = isRollDue(segments, nowMillis, config);
@@ -65,7 +65,7 @@ final class Retention {
           PartitionState state = partition.getState();
           state.abortedBatches.advanceStartOffset(head.firstUnmarkedOffset());
           if (isRollDue && head.baseOffset() < state.getNextOffset()) {
-            replica.getLog().rollSegment();
+            replica.getLogReader().rollSegment();
           }
         });
 
@@ -154,7 +154,7 @@ final class Retention {
               return;
             }
             advanceFirstWriteOffset(head.baseOffset());
-            replica.getLog().deleteSegmentsThrough(firstRetained.baseIndex());
+            replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
           }
           deleteSegments(segments, index + 1, lastIndex);
         });

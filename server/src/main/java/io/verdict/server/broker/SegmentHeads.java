@@ -88,7 +88,7 @@ final class SegmentHeads {
       isCachedRangeUsed = true;
       callback.accept(cachedRange);
     } else {
-      searchSegments(List.copyOf(replica.getLog().getSegments()), offset, callback);
+      searchSegments(List.copyOf(replica.getLogReader().getSegments()), offset, callback);
     }
   }
 
@@ -155,7 +155,7 @@ final class SegmentHeads {
 
   private void rebuildState(long baseIndex, Consumer<byte @Nullable []> callback) {
     Segment previous =
-        replica.getLog().getSegments().stream()
+        replica.getLogReader().getSegments().stream()
             .filter(segment -> segment.baseIndex() < baseIndex && segment.lastIndex() == baseIndex)
             .findFirst()
             .orElse(null);
@@ -169,7 +169,7 @@ final class SegmentHeads {
           if (previousHead == null || isClosed) {
             callback.accept(null);
           } else {
-            new HeadRebuilder(replica.getLog(), previousHead, baseIndex, callback)
+            new SegmentReplayer(replica.getLogReader(), previousHead, baseIndex, callback)
                 .replayEntries(previous.baseIndex() + 1);
           }
         });

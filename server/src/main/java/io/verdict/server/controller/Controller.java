@@ -155,7 +155,7 @@ public final class Controller {
 
   /** Every segment starts with a snapshot, so old segments serve only replicas that lag. */
   private void trimLog() {
-    LogReader log = replica.getLog();
+    LogReader log = replica.getLogReader();
     List<LogReader.Segment> segments = log.getSegments();
     if (!segments.isEmpty() && segments.get(segments.size() - 1).sizeBytes() > SEGMENT_BYTES) {
       log.rollSegment();

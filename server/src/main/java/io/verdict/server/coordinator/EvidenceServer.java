@@ -103,6 +103,6 @@ final class EvidenceServer {
   }
 
   private LogEntry getEntry(long index) {
-    return requireNonNull(replica.getLog().getCachedEntry(index));
+    return requireNonNull(replica.getLogReader().getCachedEntry(index));
   }
 }

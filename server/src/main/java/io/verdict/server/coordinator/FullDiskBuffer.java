@@ -2,8 +2,9 @@ package io.verdict.server.coordinator;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.verdict.server.coordinator.KeyValueStore.Entry;
-import io.verdict.server.runtime.Disk.DiskFullException;
+import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.verdict.runtime.KeyValueStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.verdict.server.coordinator;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.verdict.server.coordinator.KeyValueStore.Entry;
+import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,9 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.verdict.server.coordinator.KeyValueStore.CorruptStoreException;
-import io.verdict.server.coordinator.KeyValueStore.Entry;
-import io.verdict.server.runtime.Disk.DiskFullException;
+import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.KeyValueStore.CorruptStoreException;
+import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -125,7 +125,7 @@ final class Shard implements StateMachine {
   void onTick() {
     releaseHeldRequests();
     deferralMarker.onTick();
-    store.setLogBaseIndex(replica.getLog().getBaseIndex());
+    store.setLogBaseIndex(replica.getLogReader().getBaseIndex());
     store.submitBatchIfIdle();
     if (leader != null) {
       leader.onTick();
@@ -134,15 +134,15 @@ final class Shard implements StateMachine {
   }
 
   private void deleteOldSegments() {
-    List<LogReader.Segment> segments = replica.getLog().getSegments();
+    List<LogReader.Segment> segments = replica.getLogReader().getSegments();
     if (segments.get(segments.size() - 1).sizeBytes() >= config.logRetentionBytes()) {
-      replica.getLog().rollSegment();
+      replica.getLogReader().rollSegment();
     }
     long retainedBytes = 0;
     for (int index = segments.size() - 1; index > 0; index--) {
       retainedBytes += segments.get(index).sizeBytes();
       if (retainedBytes >= config.logRetentionBytes()) {
-        replica.getLog().deleteSegmentsThrough(segments.get(index).baseIndex());
+        replica.getLogReader().deleteSegmentsThrough(segments.get(index).baseIndex());
         return;
       }
     }
@@ -166,7 +166,7 @@ final class Shard implements StateMachine {
     // Log time must not fall below that of the entries that are not applied yet.
     long logTimeMillis = getLogTimeMillis();
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
-      LogEntry entry = Objects.requireNonNull(replica.getLog().getCachedEntry(index));
+      LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
       if (entry.type() == LogEntry.Type.COMMAND) {
         logTimeMillis = StateLogEntry.decodePayload(entry.payload()).logTimeMillis();
       }

@@ -4,8 +4,9 @@ import static io.verdict.protocol.InvariantViolation.check;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.Worker;
 import io.verdict.server.raft.StateMachine;
-import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

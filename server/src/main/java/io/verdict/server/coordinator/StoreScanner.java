@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.runtime.KeyValueStore;
 import io.verdict.server.raft.StateMachine;
 import java.io.IOException;
 import java.util.Arrays;

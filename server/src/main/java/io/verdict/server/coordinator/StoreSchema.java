@@ -8,6 +8,7 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.runtime.KeyValueStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

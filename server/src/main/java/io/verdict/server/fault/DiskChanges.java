@@ -1,8 +1,8 @@
 package io.verdict.server.fault;
 
 import io.verdict.protocol.fault.Fault.DiskChange;
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.FileDisk;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.verdict.server.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.fault.Fault;
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.Disk.DiskFullException;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.Disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

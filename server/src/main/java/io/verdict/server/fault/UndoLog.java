@@ -1,7 +1,7 @@
 package io.verdict.server.fault;
 
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Deque;

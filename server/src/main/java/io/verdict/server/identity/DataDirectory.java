@@ -3,7 +3,7 @@ package io.verdict.server.identity;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import io.verdict.server.wal.CorruptStorageException;
 import io.verdict.server.wal.NodeStorage;
 import java.io.IOException;

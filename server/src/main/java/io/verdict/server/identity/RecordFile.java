@@ -1,7 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

@@ -2,7 +2,7 @@ package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import io.verdict.server.wal.OfflineLogReader;
 import java.io.IOException;
 import java.util.Map;

@@ -13,7 +13,7 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.NodeTiming;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;

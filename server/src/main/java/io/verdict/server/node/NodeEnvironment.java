@@ -1,9 +1,9 @@
 package io.verdict.server.node;
 
 import io.verdict.protocol.net.Network;
-import io.verdict.server.coordinator.KeyValueStore;
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.Worker;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 

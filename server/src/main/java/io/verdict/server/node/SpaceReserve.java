@@ -1,6 +1,6 @@
 package io.verdict.server.node;
 
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;

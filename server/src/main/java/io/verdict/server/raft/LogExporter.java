@@ -60,7 +60,7 @@ final class LogExporter {
         senderId,
         onComplete ->
             replica
-                .getLog()
+                .getLogReader()
                 .readEntries(
                     firstIndex,
                     maxBytes,
@@ -127,7 +127,7 @@ final class LogExporter {
 
   private void startExport(Connection connection, FetchSnapshot request, IntConsumer onComplete) {
     replica
-        .getLog()
+        .getLogReader()
         .readSegmentSnapshot(
             log.getBaseIndex(),
             snapshot -> {

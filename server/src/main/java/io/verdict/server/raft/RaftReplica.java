@@ -561,7 +561,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
-  public LogReader getLog() {
+  public LogReader getLogReader() {
     return retentionPin;
   }
 

@@ -78,7 +78,7 @@ public interface Replica {
   /** Returns how many committed entries the leader knows {@code nodeId} to lack, or -1. */
   long getReplicaLag(int nodeId);
 
-  LogReader getLog();
+  LogReader getLogReader();
 
   /**
    * Asks the other replicas for their base indexes, and reports each answer until the next call.

@@ -175,7 +175,7 @@ final class Replicator {
     long firstIndex = nextIndex;
     replica.getRetentionPin().renewPin();
     replica
-        .getLog()
+        .getLogReader()
         .readEntries(
             firstIndex,
             host.getConfig().maxMessageBytes(),

@@ -1,6 +1,7 @@
 package io.verdict.server.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.verdict.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

@@ -1,6 +1,7 @@
 package io.verdict.server.runtime;
 
 import io.verdict.protocol.net.Clock;
+import io.verdict.runtime.Worker;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;

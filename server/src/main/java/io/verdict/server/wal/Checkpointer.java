@@ -1,8 +1,8 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

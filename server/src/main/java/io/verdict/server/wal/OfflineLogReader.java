@@ -1,8 +1,8 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.runtime.Disk;
 import io.verdict.server.raft.Snapshot;
-import io.verdict.server.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;

@@ -1,7 +1,7 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.log.LogEntry;
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

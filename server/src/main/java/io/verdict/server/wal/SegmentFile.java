@@ -3,9 +3,9 @@ package io.verdict.server.wal;
 import static io.verdict.protocol.InvariantViolation.check;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.runtime.Disk;
 import io.verdict.server.raft.LogReader.EntryRange;
 import io.verdict.server.raft.Snapshot;
-import io.verdict.server.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.Worker;
 import io.verdict.server.raft.LogReader.EntryRange;
 import io.verdict.server.raft.Snapshot;
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.Disk.DiskFullException;
-import io.verdict.server.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;

@@ -1,7 +1,7 @@
 package io.verdict.server.wal;
 
-import io.verdict.server.runtime.Disk.DiskFullException;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

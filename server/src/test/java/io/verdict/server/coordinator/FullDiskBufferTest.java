@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
-import io.verdict.server.coordinator.KeyValueStore.Entry;
-import io.verdict.server.runtime.Disk.DiskFullException;
+import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,8 +3,9 @@ package io.verdict.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.verdict.server.coordinator.KeyValueStore.CorruptStoreException;
-import io.verdict.server.coordinator.KeyValueStore.Entry;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.KeyValueStore.CorruptStoreException;
+import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.verdict.server.fault;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.FileDisk;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package io.verdict.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

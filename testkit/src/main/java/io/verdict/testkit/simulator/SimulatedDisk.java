@@ -1,6 +1,6 @@
 package io.verdict.testkit.simulator;
 
-import io.verdict.server.runtime.Disk;
+import io.verdict.runtime.Disk;
 import io.verdict.testkit.simulator.DirectoryJournal.Entry;
 import io.verdict.testkit.simulator.DirectoryJournal.Update;
 import io.verdict.testkit.simulator.Inode.Directory;

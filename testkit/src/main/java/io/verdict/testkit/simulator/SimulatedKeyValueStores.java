@@ -2,8 +2,8 @@ package io.verdict.testkit.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.verdict.server.coordinator.KeyValueStore;
-import io.verdict.server.coordinator.KeyValueStore.Entry;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.KeyValueStore.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

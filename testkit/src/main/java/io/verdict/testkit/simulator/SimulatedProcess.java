@@ -6,7 +6,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.PacketCounts;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Worker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

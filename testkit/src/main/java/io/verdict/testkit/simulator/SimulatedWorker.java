@@ -1,6 +1,6 @@
 package io.verdict.testkit.simulator;
 
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

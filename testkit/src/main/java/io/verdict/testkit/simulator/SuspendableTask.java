@@ -2,7 +2,7 @@ package io.verdict.testkit.simulator;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;

@@ -3,8 +3,8 @@ package io.verdict.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.FileDisk;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

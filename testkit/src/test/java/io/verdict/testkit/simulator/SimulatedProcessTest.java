@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.server.runtime.Disk;
-import io.verdict.server.runtime.Worker;
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,81 @@
+package io.verdict.runtime;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's sorted tables on disk. Every method blocks, so it is called from a {@code Worker}; two
+ * workers may call it concurrently. A crash may lose any write that was not flushed.
+ */
+public interface KeyValueStore {
+  /** Returns the ids of the existing tables, in ascending order. */
+  List<Long> getTableIds();
+
+  /**
+   * Returns the size of a table on disk, which may omit unflushed writes, or 0 if it does not
+   * exist.
+   */
+  long getTableBytes(long tableId) throws IOException;
+
+  /** Writes {@code entries}, and creates the table if it does not exist. */
+  void putEntries(long tableId, List<Entry> entries) throws IOException;
+
+  /**
+   * Writes at least one entry, in ascending order. Reads may miss them until {@link
+   * #completeImport}.
+   */
+  default void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
+    putEntries(tableId, sortedEntries);
+  }
+
+  /** Makes the imported entries visible to reads and to {@link #flushWrites}. */
+  default void completeImport() throws IOException {}
+
+  /** Returns the value of each key, or null where the key or the table does not exist. */
+  List<byte @Nullable []> getValues(long tableId, List<byte[]> keys) throws IOException;
+
+  /**
+   * Returns the entries from {@code firstKey} on, in unsigned byte order, until their size reaches
+   * {@code maxBytes}. The result is empty only if there is none.
+   */
+  List<Entry> scanEntries(long tableId, byte[] firstKey, int maxBytes) throws IOException;
+
+  /** Hints that a table gets no more writes, so it may be optimized for reads in the background. */
+  void sealTable(long tableId) throws IOException;
+
+  void dropTable(long tableId) throws IOException;
+
+  /** Makes all earlier writes durable. */
+  void flushWrites() throws IOException;
+
+  /** Retries the writes that wait for disk space, and returns how many still do. */
+  default int retryDeferredWrites() throws IOException {
+    return 0;
+  }
+
+  /** A key and its value. Neither array is modified. */
+  record Entry(byte[] key, byte[] value) {
+    public boolean hasKeyPrefix(byte[] prefix) {
+      return key.length >= prefix.length
+          && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+  }
+
+  /** The store is damaged or incomplete, and only other replicas have its data. */
+  final class CorruptStoreException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public CorruptStoreException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /** Opens the stores of one node, and closes them when the node stops. */
+  @FunctionalInterface
+  interface Factory {
+    /** Opens a shard's store, and creates it if it does not exist. */
+    KeyValueStore openStore(int shard) throws IOException;
+  }
+}

@@ -1,0 +1,24 @@
+package io.verdict.runtime;
+
+import java.io.IOException;
+
+/**
+ * A background thread for blocking I/O. Tasks run one at a time, in submission order, and report
+ * results with {@code EventLoop.execute}. An exception that escapes a task halts the node.
+ */
+public interface Worker {
+  /** Queues {@code task}. May be called from any thread. */
+  void submit(Task task);
+
+  /** Blocking work. */
+  @FunctionalInterface
+  interface Task {
+    void run() throws IOException;
+  }
+
+  /** Creates the workers of one node. */
+  @FunctionalInterface
+  interface Factory {
+    Worker createWorker(String name);
+  }
+}

@@ -1,0 +1,85 @@
+package io.verdict.server.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
+import io.verdict.server.raft.LogReader;
+import io.verdict.server.wal.StorageConfig;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The log index in the status of an earlier decision. */
+class LogIndexTest extends CoordinatorFixture {
+  private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
+
+  @Test
+  void commitHasItsIndexWhileTheLogRetainsItsEntry() {
+    // Enough to retain half a page of decisions.
+    startCluster(
+        StorageConfig.TINY,
+        new CoordinatorConfig(
+            KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 20 << 10));
+    decideTransactions(3 * OutcomePage.SIZE + 5);
+    assertRetainedIndexes();
+
+    cluster.restartAllAfterPowerLoss();
+    assertRetainedIndexes();
+
+    ControllerHost rebuilt = cluster.waitForLeader(0);
+    rebuilt.process.kill();
+    rebuilt.eraseData();
+    rebuilt.startNode();
+    simulator.runUntil(() -> rebuilt.isLeader(0), Duration.ofSeconds(60));
+    assertRetainedIndexes();
+
+    openProducer(TRANSACTIONAL_ID);
+    assertRetainedIndexes();
+  }
+
+  @Test
+  void indexesOfCommitsAreDeletedWithTheLog() {
+    decideTransactions(4 * OutcomePage.SIZE);
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(getStatus(createId(0, 1)).decision()).isEqualTo(new Decision(null, null, 0));
+    assertThat(getStatus(createId(0, 0)).decision().logIndex()).as("an abort").isPositive();
+  }
+
+  @Test
+  void fencedTransactionHasTheIndexAtWhichItsEpochClosed() {
+    long earlierIndex = commitTransaction(createId(0, 0), null).logIndex();
+    long laterIndex =
+        commitTransaction(createId(openProducer(TRANSACTIONAL_ID), 0, 0), null).logIndex();
+
+    Decision fenced = getStatus(createId(0, 1)).decision();
+
+    assertThat(fenced.abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(fenced.logIndex()).isStrictlyBetween(earlierIndex, laterIndex);
+  }
+
+  private void decideTransactions(int count) {
+    for (long sequence = 0; sequence < count; sequence++) {
+      TransactionId id = createId(0, sequence);
+      decisions.put(id, sequence % 100 == 0 ? resolveTransaction(id) : commitTransaction(id, null));
+    }
+  }
+
+  private void assertRetainedIndexes() {
+    LogReader log = cluster.waitForLeader(0).getReplica(0).getLogReader();
+    assertThat(log.getBaseIndex())
+        .isPositive()
+        .isLessThan(2L * OutcomePage.SIZE + OutcomePage.SIZE / 2);
+    decisions.forEach(
+        (id, expected) -> {
+          Decision reported = getStatus(id).decision();
+          if (expected.logIndex() > log.getBaseIndex() || !expected.isCommitted()) {
+            assertThat(reported).as("%s", id).isEqualTo(expected);
+          }
+        });
+  }
+}

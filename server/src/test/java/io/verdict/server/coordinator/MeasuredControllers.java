@@ -1,0 +1,225 @@
+package io.verdict.server.coordinator;
+
+import com.google.common.io.MoreFiles;
+import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.timing.Timing;
+import io.verdict.runtime.FileDisk;
+import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.node.Node;
+import io.verdict.server.node.NodeConfig;
+import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.node.NodeLoop;
+import io.verdict.server.runtime.ThreadWorkerFactory;
+import io.verdict.server.wal.StorageConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.slf4j.LoggerFactory;
+
+/** Three controllers and a client in this process, on real sockets, files and RocksDB. */
+final class MeasuredControllers implements AutoCloseable {
+  static final int NODE_COUNT = 3;
+  static final int SHARD_COUNT = 5;
+  private static final int LOOP_COUNT = 4;
+
+  final CoordinatorClient client;
+  private final Path directory;
+  private final long storeMemoryBytes;
+  private final List<Controller> controllers = new ArrayList<>();
+  private final Map<Integer, RunningNode> nodes = new TreeMap<>();
+  private final NettyNetwork clientNetwork =
+      new NettyNetwork("client", 1, MeasuredControllers::haltProcess);
+
+  private record RunningNode(
+      Node node,
+      NettyNetwork network,
+      ThreadWorkerFactory workers,
+      RocksDbStoreFactory stores,
+      FileDisk disk) {}
+
+  MeasuredControllers(Path directory, long storeMemoryBytes) throws IOException {
+    this.directory = directory;
+    this.storeMemoryBytes = storeMemoryBytes;
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        controllers.add(
+            new Controller(
+                nodeId,
+                new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort())));
+      }
+    }
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      startNode(nodeId);
+    }
+    EventLoop loop = clientNetwork.getLoops().get(0);
+    List<Address> addresses = controllers.stream().map(Controller::address).toList();
+    client =
+        CompletableFuture.supplyAsync(
+                () ->
+                    new CoordinatorClient(loop, addresses, SHARD_COUNT, ClusterClient.Role.CLIENT),
+                loop)
+            .join();
+  }
+
+  static Path getStoreDirectory(Path directory, int nodeId) {
+    return directory.resolve("store-" + nodeId);
+  }
+
+  void startNode(int nodeId) throws IOException {
+    Address address = controllers.get(nodeId).address();
+    NettyNetwork network =
+        new NettyNetwork("node" + nodeId, LOOP_COUNT, MeasuredControllers::haltProcess);
+    ThreadWorkerFactory workers =
+        new ThreadWorkerFactory("node" + nodeId, MeasuredControllers::haltProcess);
+    RocksDbStoreFactory stores =
+        new RocksDbStoreFactory(getStoreDirectory(directory, nodeId), storeMemoryBytes);
+    FileDisk disk = FileDisk.open(directory.resolve("node-" + nodeId));
+    NodeConfig config =
+        new NodeConfig(
+            nodeId,
+            Set.of(NodeConfig.Role.CONTROLLER),
+            controllers,
+            address,
+            address,
+            null,
+            SHARD_COUNT,
+            Timing.DEFAULT);
+    // Small segments and retention make a rebuilt replica copy the store instead of the whole log.
+    ComponentConfigs defaults = ComponentConfigs.DEFAULT;
+    StorageConfig storage = defaults.storage();
+    CoordinatorConfig coordinator = defaults.coordinator();
+    ComponentConfigs configs =
+        new ComponentConfigs(
+            new StorageConfig(
+                storage.walFileBytes(),
+                storage.checkpointBytes(),
+                storage.checkpointInterval(),
+                storage.snapshotsPerIteration(),
+                storage.cacheBytes(),
+                storage.chunkBytes(),
+                1 << 20,
+                storage.indexIntervalBytes(),
+                storage.reserveBytes()),
+            defaults.raft(),
+            defaults.controller(),
+            new CoordinatorConfig(
+                coordinator.keyRetention(),
+                coordinator.resolveWindow(),
+                coordinator.producerIdleTimeout(),
+                coordinator.maxOpenProducers(),
+                coordinator.maxPendingRequests(),
+                1 << 20),
+            defaults.broker());
+    Node node =
+        Node.startNode(
+            config,
+            configs,
+            new NodeEnvironment(network, disk, workers, stores, new Random(), () -> 0));
+    nodes.put(nodeId, new RunningNode(node, network, workers, stores, disk));
+  }
+
+  /** Stops a node without a handover or a flush. */
+  void stopNode(int nodeId) throws IOException {
+    RunningNode running = nodes.remove(nodeId);
+    running.network().close();
+    running.workers().close();
+    running.node().getStorage().close();
+    running.stores().close();
+    running.disk().close();
+  }
+
+  void eraseNode(int nodeId) throws IOException {
+    MoreFiles.deleteRecursively(directory.resolve("node-" + nodeId));
+    MoreFiles.deleteRecursively(getStoreDirectory(directory, nodeId));
+  }
+
+  /** Returns whether the node's current data directory is a voter of every shard. */
+  boolean isVoter(int nodeId) {
+    return nodes.get(nodeId).node().getServingLoops().join().stream()
+        .allMatch(loop -> isVoter(nodeId, loop));
+  }
+
+  private static boolean isVoter(int nodeId, NodeLoop loop) {
+    ReplicaId self = new ReplicaId(nodeId, loop.context().identity().directoryId());
+    return CompletableFuture.supplyAsync(
+            () ->
+                loop.coordinator().getReplicas().stream()
+                    .allMatch(replica -> replica.getVoters().contains(self)),
+            loop.context().loop())
+        .join();
+  }
+
+  int getLeaderId(int shard) {
+    return runCall(
+        () ->
+            CompletableFuture.completedFuture(
+                client.getCluster().getLeaderId(GroupIds.getShardGroupId(shard))));
+  }
+
+  <T> T runCall(Supplier<CompletableFuture<T>> call) {
+    return CompletableFuture.completedFuture(call)
+        .thenComposeAsync(Supplier::get, client.getLoop())
+        .join();
+  }
+
+  static long measureDiskBytes(Path path) throws IOException {
+    try (Stream<Path> files = Files.walk(path)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  static long measureHeapMebibytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20;
+  }
+
+  /** Returns a number from a file of this process under Linux's {@code /proc}. */
+  static long readProcessCounter(String fileName, String counterName) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+        .filter(line -> line.startsWith(counterName + ":"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
+  static String formatLatencies(Histogram micros) {
+    return "count=%d p50=%d us p99=%d us p99.9=%d us max=%d us"
+        .formatted(
+            micros.getTotalCount(),
+            micros.getValueAtPercentile(50),
+            micros.getValueAtPercentile(99),
+            micros.getValueAtPercentile(99.9),
+            micros.getMaxValue());
+  }
+
+  static void haltProcess(Throwable failure) {
+    LoggerFactory.getLogger(MeasuredControllers.class).error("Fatal error", failure);
+    Runtime.getRuntime().halt(1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    clientNetwork.close();
+    for (int nodeId : List.copyOf(nodes.keySet())) {
+      stopNode(nodeId);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.verdict.simulation;
+
+import com.google.common.base.Throwables;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.testkit.history.CheckResult;
+import io.verdict.testkit.history.Event;
+import io.verdict.testkit.history.Event.Api;
+import io.verdict.testkit.history.Event.Delivery;
+import io.verdict.testkit.history.Event.Result;
+import io.verdict.testkit.history.HistoryChecker;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one seed: a cluster is founded and serves checkouts under faults, the faults end, and the
+ * cluster must recover in time and account for every answer that it gave.
+ */
+public final class ClusterSimulation {
+  private static final Duration MIN_FAULT_DURATION = Duration.ofSeconds(60);
+  private static final Duration MAX_FAULT_DURATION = Duration.ofMinutes(10);
+  private static final int MIN_COMMITS_UNDER_FAULTS = 30;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The longest transaction timeout of a {@link ProducerPool}, plus the promised 15 s. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
+
+  private static final double AUDIT_PROBABILITY = 0.2;
+  private static final double KAFKA_PROBABILITY = 0.5;
+  private static final double PARTIAL_FAILURE_PROBABILITY = 0.3;
+
+  final RunContext context;
+  final SimulatedCluster cluster;
+  final CheckoutWorkload workload;
+  final KafkaWorkload kafka;
+  final ActiveFaults faults;
+
+  final SafetyMonitor monitor;
+  private final List<SimulatedReader> readers = new ArrayList<>();
+
+  ClusterSimulation(RunContext context, ClusterPlan plan) {
+    this.context = context;
+    context.writeTrace("%s", plan);
+    cluster = new SimulatedCluster(context, plan);
+    monitor = new SafetyMonitor(context, cluster);
+    workload = new CheckoutWorkload(context, cluster);
+    kafka = new KafkaWorkload(context, cluster, workload);
+    faults = new ActiveFaults(context, cluster);
+    readers.add(new SimulatedReader(context, cluster, 0, /* readsFollowers= */ false));
+    setInterceptor((sourceHost, targetHost, message) -> 0);
+    cluster.startNodes();
+    for (String topic :
+        List.of(Topics.PERMANENT.get(0), Topics.PERMANENT.get(1), Topics.TEMPORARY)) {
+      workload
+          .resolvers
+          .get(0)
+          .performOperation(
+              Topics.createOperation(topic, plan.partitionCount()), ErrorCode.TOPIC_EXISTS);
+    }
+  }
+
+  /**
+   * Runs {@code seed} on the calling thread.
+   *
+   * @param traceOutput receives each fault, leader change and history event, if it is not null
+   * @param tracesMessages whether it receives each message too
+   */
+  public static SimulationResult runSeed(
+      long seed, @Nullable Consumer<String> traceOutput, boolean tracesMessages) {
+    RunContext context = new RunContext(seed, traceOutput);
+    ClusterSimulation simulation = new ClusterSimulation(context, ClusterPlan.drawPlan(context));
+    String failure = null;
+    try {
+      simulation.runFaults(tracesMessages);
+      simulation.checkRecovery();
+      if (context.drawEvent(PARTIAL_FAILURE_PROBABILITY)) {
+        AvailabilityCheck.checkAvailability(simulation);
+      }
+      simulation.auditAnswers();
+      simulation.checkHistory();
+    } catch (AssertionError | RuntimeException violation) {
+      failure = String.valueOf(violation.getMessage());
+      context.writeTrace(
+          "%s%s",
+          Throwables.getStackTraceAsString(violation), simulation.cluster.describeReplicas());
+    }
+    return new SimulationResult(
+        seed,
+        failure,
+        context.getNowNanos() / 1e9,
+        simulation.workload.countCommittedCheckouts(),
+        Long.toHexString(context.simulator.getTraceHash()),
+        context.getCounters());
+  }
+
+  /** Lets {@code interceptor} delay messages, all of which the safety monitor sees first. */
+  void setInterceptor(SimulatedNetwork.Interceptor interceptor) {
+    context
+        .simulator
+        .getNetwork()
+        .setInterceptor(
+            (sourceHost, targetHost, message) -> {
+              monitor.inspectMessage(message);
+              return interceptor.interceptMessage(sourceHost, targetHost, message);
+            });
+  }
+
+  boolean hasTopics() {
+    return Topics.PERMANENT.stream().allMatch(name -> cluster.getMetadata().getTopic(name) != null);
+  }
+
+  private void runFaults(boolean tracesMessages) {
+    FaultInjector injector = new FaultInjector(context, cluster, workload, faults);
+    setInterceptor(
+        (sourceHost, targetHost, message) -> {
+          if (tracesMessages) {
+            context.writeTrace("%s -> %s %s", sourceHost, targetHost, message);
+          }
+          return injector.interceptMessage(sourceHost, message);
+        });
+    runFaultsUntil(injector, "the topics exist", this::hasTopics);
+    workload.startArrivals();
+    if (context.drawEvent(KAFKA_PROBABILITY)) {
+      kafka.startClients();
+    }
+    long endNanos = context.getNowNanos() + MIN_FAULT_DURATION.toNanos();
+    runFaultsUntil(
+        injector,
+        MIN_COMMITS_UNDER_FAULTS + " checkouts commit",
+        () ->
+            context.getNowNanos() >= endNanos
+                && workload.countCommittedCheckouts() >= MIN_COMMITS_UNDER_FAULTS);
+    injector.endAllFaults();
+  }
+
+  private void runFaultsUntil(FaultInjector injector, String goal, BooleanSupplier condition) {
+    long deadlineNanos = context.getNowNanos() + MAX_FAULT_DURATION.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (context.getNowNanos() > deadlineNanos) {
+        throw new AssertionError("Timed out under faults waiting until " + goal);
+      }
+      injector.runStep();
+    }
+  }
+
+  /**
+   * Checks that a cluster without faults commits, releases its readers and restores its replicas.
+   */
+  void checkRecovery() {
+    workload.stopArrivals();
+    kafka.stopClients();
+    commitToAllPartitions();
+    context.waitUntil(
+        "every call has returned",
+        Duration.ofSeconds(45),
+        () -> workload.isIdle() && kafka.isIdle());
+    readers.add(
+        new SimulatedReader(context, cluster, 1, /* readsFollowers= */ context.drawEvent(0.5)));
+    context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
+    context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
+  }
+
+  private boolean haveReadersReachedEnd() {
+    return readers.stream().allMatch(SimulatedReader::hasReachedEnd) && kafka.hasReachedEnd();
+  }
+
+  private void commitToAllPartitions() {
+    CheckoutAttempt.Script script =
+        new CheckoutAttempt.Script(
+            Api.TRANSACTION,
+            Event.Intent.COMMIT,
+            workload.listPermanentPartitions(),
+            0,
+            Duration.ZERO);
+    SimulatedProducer producer =
+        new SimulatedProducer(context, cluster.createClientConfig(), -1, -1, 10_000);
+    Checkout checkout = workload.createCheckout(/* isKeyed= */ false);
+    context.waitUntil(
+        "a transaction commits on all partitions",
+        RECOVERY_TIMEOUT,
+        () -> {
+          cluster.startNodes();
+          if (producer.isOpen()
+              && !checkout.isCommitted()
+              && checkout.attempts.stream().noneMatch(CheckoutAttempt::isPending)) {
+            CheckoutAttempt attempt =
+                new CheckoutAttempt(context, checkout, producer, script, ended -> {});
+            producer.getLoop().execute(attempt::startAttempt);
+          }
+          return checkout.isCommitted();
+        });
+  }
+
+  /** Returns whether every replica votes and has applied what its leader has. */
+  private boolean hasConverged() {
+    cluster.startNodes();
+    if (!cluster.isFullyReplicated()) {
+      return false;
+    }
+    for (int groupId : cluster.getGroupIds()) {
+      long appliedIndexCount =
+          cluster.getHosts(groupId).stream()
+              .map(node -> node.findReplica(groupId))
+              .map(replica -> replica == null ? -1 : replica.getAppliedIndex())
+              .distinct()
+              .count();
+      if (appliedIndexCount > 1) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Cuts the power of every machine, starts a bare majority of the controllers, and resolves from a
+   * new client every attempt without a final answer and a sample of the others.
+   */
+  void auditAnswers() {
+    workload.producers.stopProducers();
+    cluster.nodes.forEach(SimulatedNode::losePower);
+    faults.updateHistory();
+    List<SimulatedNode> candidates = new ArrayList<>(cluster.controllers);
+    while (candidates.size() > (cluster.controllers.size() - 1) / 2) {
+      candidates.remove(context.random.nextInt(candidates.size())).startProcess();
+    }
+    Resolver auditor = new Resolver(context, cluster, "auditor");
+    for (Checkout checkout : workload.getCheckouts()) {
+      for (CheckoutAttempt attempt : checkout.attempts) {
+        Result result = attempt.getProducerResult();
+        if (result == null || result == Result.UNKNOWN || context.drawEvent(AUDIT_PROBABILITY)) {
+          CheckoutWorkload.resolveAttempt(auditor, attempt);
+        }
+      }
+    }
+    context.waitUntil("a controller majority resolves", Duration.ofSeconds(10), auditor::isIdle);
+    // Commits that were in flight when the readers reached the end are visible only now.
+    cluster.startNodes();
+    context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
+    context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
+  }
+
+  void checkHistory() {
+    faults.endIntervals();
+    Set<Long> deliveredCheckoutIds = new HashSet<>();
+    Set<List<Long>> deliveredAttempts = new HashSet<>();
+    for (Event event : context.history.getEvents()) {
+      if (event instanceof Delivery) {
+        deliveredCheckoutIds.add(event.checkoutId());
+        deliveredAttempts.add(List.of(event.checkoutId(), (long) event.attempt()));
+      }
+    }
+    workload.getCheckouts().stream()
+        .filter(checkout -> !deliveredCheckoutIds.contains(checkout.id))
+        .forEach(Checkout::recordLateClosure);
+    CheckResult result = HistoryChecker.checkHistory(context.history);
+    if (!result.isPassed()) {
+      throw new AssertionError(result.formatText());
+    }
+    for (SimulatedReader reader : readers) {
+      for (Delivery delivery : reader.getTemporaryDeliveries()) {
+        // Each record of the temporary topic must belong to a transaction that was delivered.
+        if (!delivery.intact()
+            || !deliveredAttempts.contains(
+                List.of(delivery.checkoutId(), (long) delivery.attempt()))) {
+          throw new AssertionError("An uncommitted record was delivered: " + delivery);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.verdict.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.runtime.KeyValueStore;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.kafka.KafkaNode;
+import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.node.Node;
+import io.verdict.server.node.NodeConfig;
+import io.verdict.server.node.NodeConfig.Role;
+import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.node.NodeLoop;
+import io.verdict.server.raft.Replica;
+import io.verdict.testkit.simulator.SimulatedDisk;
+import io.verdict.testkit.simulator.SimulatedKeyValueStores;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its disk, and the successive runs of a real {@link Node} on it. */
+final class SimulatedNode {
+  final NodeConfig config;
+  final SimulatedDisk disk;
+
+  private final RunContext context;
+  private final ComponentConfigs components;
+
+  /** The stores are not files of the disk, so the directory id ties them to its contents. */
+  private Map<Long, SimulatedKeyValueStores> storesByDirectoryId = new TreeMap<>();
+
+  private @Nullable SimulatedProcess process;
+  private @Nullable KafkaNode kafkaNode;
+  private long startNanos;
+
+  private List<NodeLoop> loops = List.of();
+
+  /** The causes of halts that the injected faults justify, as parts of exception texts. */
+  private final Set<String> expectedHaltCauses = new TreeSet<>();
+
+  /** A copy of a data directory. */
+  record Backup(SimulatedDisk disk, Map<Long, SimulatedKeyValueStores> storesByDirectoryId) {}
+
+  SimulatedNode(RunContext context, NodeConfig config, ComponentConfigs components) {
+    this.context = context;
+    this.config = config;
+    this.components = components;
+    this.disk = new SimulatedDisk(context.simulator);
+  }
+
+  int getNodeId() {
+    return config.nodeId();
+  }
+
+  String getHost() {
+    return config.listener().host();
+  }
+
+  boolean isController() {
+    return config.roles().contains(Role.CONTROLLER);
+  }
+
+  boolean isBroker() {
+    return config.roles().contains(Role.BROKER);
+  }
+
+  SimulatedProcess getProcess() {
+    return requireNonNull(process);
+  }
+
+  KafkaNode getKafkaNode() {
+    return requireNonNull(kafkaNode);
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  boolean isServing() {
+    return isAlive() && !loops.isEmpty();
+  }
+
+  /** Returns no loops unless the node serves. */
+  List<NodeLoop> getLoops() {
+    return isAlive() ? loops : List.of();
+  }
+
+  /** Returns 0, which is no directory's id, until the running process has recovered. */
+  long getDirectoryId() {
+    NodeIdentity identity = process == null ? null : process.getIdentity();
+    return identity == null ? 0 : identity.directoryId();
+  }
+
+  @Nullable NodeLoop findLoop(int groupId) {
+    return isServing() ? loops.get(GroupIds.getLoopIndex(groupId, loops.size())) : null;
+  }
+
+  @Nullable Replica findReplica(int groupId) {
+    NodeLoop loop = findLoop(groupId);
+    return loop == null ? null : loop.raft().getReplica(groupId);
+  }
+
+  @Nullable Partition findPartition(int groupId) {
+    NodeLoop loop = findLoop(groupId);
+    return loop == null || loop.broker() == null ? null : loop.broker().getPartition(groupId);
+  }
+
+  /** Starts a process, with a new number of event loops, unless one is running. */
+  void startProcess() {
+    if (isAlive()) {
+      return;
+    }
+    int loopCount = context.random.nextInt(1, 4);
+    context.writeTrace("start %s, loopCount=%d", this, loopCount);
+    SimulatedProcess started = context.simulator.startProcess(getHost(), loopCount);
+    process = started;
+    startNanos = context.getNowNanos();
+    loops = List.of();
+    started.attachDisk(disk);
+    started.setFatalErrorHandler(this::handleHalt);
+    started.getLoops().get(0).execute(() -> startNode(started));
+  }
+
+  private void startNode(SimulatedProcess started) {
+    KeyValueStore.Factory stores =
+        shard ->
+            storesByDirectoryId
+                .computeIfAbsent(
+                    getDirectoryId(), directoryId -> new SimulatedKeyValueStores(context.random))
+                .openStore(shard);
+    Node node;
+    try {
+      node =
+          Node.startNode(
+              config,
+              components,
+              new NodeEnvironment(started, disk, started, stores, context.random, () -> 0));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    kafkaNode = node.getKafkaNode();
+    context
+        .simulator
+        .getNetwork()
+        .setSocketAcceptor(
+            config.listener(), KafkaServerTransport.createAcceptor(node.getKafkaNode()));
+    context.handleCompletion(
+        node.getServingLoops(),
+        (servingLoops, failure) -> {
+          loops = requireNonNull(servingLoops);
+          context.writeTrace("%s serves as %s", this, started.getIdentity());
+        });
+  }
+
+  void killProcess() {
+    context.writeTrace("kill %s", this);
+    getProcess().kill();
+  }
+
+  void losePower() {
+    context.writeTrace("power loss on %s", this);
+    getProcess().losePower();
+  }
+
+  /** Permits halts whose causal chain mentions {@code cause}. Any other halt fails the run. */
+  void expectHalt(String cause) {
+    expectedHaltCauses.add(cause);
+  }
+
+  private void handleHalt(Throwable failure) {
+    String causes = Throwables.getCausalChain(failure).toString();
+    context.writeTrace("%s halted: %s", this, causes);
+    String cause =
+        expectedHaltCauses.stream()
+            .filter(causes::contains)
+            .findFirst()
+            .orElseThrow(() -> new AssertionError(this + " halted: " + failure, failure));
+    context.incrementCounter("halt: " + cause);
+  }
+
+  Backup createBackup() {
+    return new Backup(disk.createCopy(), copyStores(storesByDirectoryId));
+  }
+
+  void restoreBackup(Backup backup) {
+    killProcess();
+    disk.restoreFrom(backup.disk());
+    storesByDirectoryId = copyStores(backup.storesByDirectoryId());
+  }
+
+  void eraseDisk() {
+    restoreBackup(new Backup(new SimulatedDisk(context.simulator), Map.of()));
+  }
+
+  private static Map<Long, SimulatedKeyValueStores> copyStores(
+      Map<Long, SimulatedKeyValueStores> source) {
+    Map<Long, SimulatedKeyValueStores> copy = new TreeMap<>();
+    source.forEach((directoryId, stores) -> copy.put(directoryId, stores.createCopy()));
+    return copy;
+  }
+
+  @Override
+  public String toString() {
+    return getHost();
+  }
+}

@@ -1,0 +1,61 @@
+package io.verdict.simulation;
+
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.testkit.history.Event.Delivery;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** The topics of a run, and the records in them. */
+final class Topics {
+  /** These keep every record, so the history check covers them. */
+  static final List<String> PERMANENT = List.of("orders", "audit");
+
+  /** This one has a small retention limit, and is deleted and created again. */
+  static final String TEMPORARY = "temporary";
+
+  private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+  private Topics() {}
+
+  static AdminOperation createOperation(String topic, int partitionCount) {
+    Map<String, String> configs = new TreeMap<>();
+    if (topic.equals(TEMPORARY)) {
+      configs.put("retention.bytes", "4096");
+      configs.put("segment.bytes", "1024");
+    }
+    return new AdminOperation.CreateTopic(
+        topic, partitionCount, SimulatedCluster.REPLICATION_FACTOR, configs);
+  }
+
+  /** Returns a value that names its record; the padding is a function of the header. */
+  static byte[] createValue(long checkoutId, int attempt, int recordIndex) {
+    SplittableRandom random = new SplittableRandom(checkoutId << 20 | attempt << 8 | recordIndex);
+    byte[] value = new byte[HEADER_BYTES + random.nextInt(random.nextInt(50) == 0 ? 3_000 : 60)];
+    random.nextBytes(value);
+    ByteBuffer.wrap(value).putLong(checkoutId).putInt(attempt).putInt(recordIndex);
+    return value;
+  }
+
+  static Delivery parseDelivery(
+      long timeNanos, int reader, int topic, int partition, long offset, ByteBuffer value) {
+    ByteBuffer header = value.duplicate();
+    long checkoutId = header.getLong();
+    int attempt = header.getInt();
+    int recordIndex = header.getInt();
+    boolean intact = value.equals(ByteBuffer.wrap(createValue(checkoutId, attempt, recordIndex)));
+    return new Delivery(
+        timeNanos,
+        checkoutId,
+        attempt,
+        recordIndex,
+        reader,
+        reader,
+        topic,
+        partition,
+        offset,
+        intact);
+  }
+}

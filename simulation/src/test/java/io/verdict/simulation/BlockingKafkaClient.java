@@ -1,0 +1,89 @@
+package io.verdict.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Sends Kafka requests in a scenario, and runs it until each is answered or abandoned. */
+final class BlockingKafkaClient {
+  private record Result(Errors error, @Nullable AbstractResponse response) {}
+
+  final KafkaProtocolClient connections;
+
+  BlockingKafkaClient(Scenario scenario, boolean isJava) {
+    connections = new KafkaProtocolClient(scenario.context, scenario.cluster, "kafka", isJava);
+  }
+
+  void delayNextRequest(ApiKeys delayedKey, Duration delay) {
+    Set<ApiKeys> pendingKeys = EnumSet.of(delayedKey);
+    connections.requestDelay = apiKey -> pendingKeys.remove(apiKey) ? delay : Duration.ZERO;
+  }
+
+  /** Sends {@code request} once. */
+  Errors callNode(SimulatedNode node, ApiMessage request) {
+    return awaitResult(callback -> connections.sendToNode(node.getNodeId(), request, callback))
+        .error();
+  }
+
+  Errors callLeader(TopicPartition partition, ApiMessage request) {
+    return retryCall(callback -> connections.sendToLeader(partition, request, callback)).error();
+  }
+
+  AbstractResponse callCoordinator(CoordinatorType type, String key, ApiMessage request) {
+    return requireNonNull(
+        retryCall(callback -> connections.sendToCoordinator(type, key, request, callback))
+            .response());
+  }
+
+  InitProducerIdResponseData initializeProducer(String transactionalId) {
+    AbstractResponse response =
+        callCoordinator(
+            CoordinatorType.TRANSACTION,
+            transactionalId,
+            new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(600_000));
+    assertThat(KafkaRequests.getError(response)).isEqualTo(Errors.NONE);
+    return ((InitProducerIdResponse) response).data();
+  }
+
+  Errors endTransaction(
+      String transactionalId, InitProducerIdResponseData producer, boolean isCommit) {
+    return KafkaRequests.getError(
+        callCoordinator(
+            CoordinatorType.TRANSACTION,
+            transactionalId,
+            new EndTxnRequestData()
+                .setTransactionalId(transactionalId)
+                .setProducerId(producer.producerId())
+                .setProducerEpoch(producer.producerEpoch())
+                .setCommitted(isCommit)));
+  }
+
+  private Result retryCall(Consumer<KafkaProtocolClient.Callback> call) {
+    return awaitResult(callback -> connections.callWithRetries(call, callback));
+  }
+
+  private Result awaitResult(Consumer<KafkaProtocolClient.Callback> call) {
+    CompletableFuture<Result> result = new CompletableFuture<>();
+    call.accept((error, response) -> result.complete(new Result(error, response)));
+    connections.context.simulator.runUntil(result::isDone, Duration.ofSeconds(30));
+    return result.join();
+  }
+}

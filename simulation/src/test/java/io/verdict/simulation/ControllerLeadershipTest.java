@@ -1,0 +1,233 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.Impairment.Cause;
+import io.verdict.protocol.net.Connection;
+import io.verdict.server.runtime.ShardPacketBudget;
+import io.verdict.testkit.simulator.DiskOperation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Elected leaderships leave a failed or impaired controller. Node N leads group N at first. */
+class ControllerLeadershipTest {
+  private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
+
+  private final Scenario scenario = Scenario.startCluster(5, 3, 1);
+  private final CommitLoad load = new CommitLoad(scenario);
+  private final SimulatedNode shardLeader = scenario.cluster.nodes.get(1);
+
+  @Test
+  void killedLeaderIsReplacedAtOnce() {
+    assertThat(measureLongestCommit(shardLeader::killProcess)).isLessThan(60);
+  }
+
+  @Test
+  void everyPossibleSuccessorIsConnectedWithEveryBroker() {
+    for (SimulatedNode controller : scenario.cluster.controllers) {
+      for (SimulatedNode broker : scenario.cluster.brokers) {
+        ClusterView shardView = controller.findLoop(1).context().cluster();
+        ClusterView brokerView = broker.getLoops().get(0).context().cluster();
+        assertThat(shardView.getConnection(broker.getNodeId(), GroupIds.FIRST_PARTITION))
+            .matches(Connection::isOpen);
+        assertThat(brokerView.getConnection(controller.getNodeId(), 1)).matches(Connection::isOpen);
+      }
+    }
+  }
+
+  @Test
+  void twoShardsOnOneControllerShareItsPacketRate() {
+    ShardPacketBudget budget =
+        new ShardPacketBudget(
+            scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster());
+
+    shardLeader.getProcess().pauseFor(Duration.ofSeconds(1));
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(budget.getPacketIntervalNanos()).isEqualTo(100_000);
+
+    scenario.runFor(FAULT_DURATION);
+    assertThat(budget.getPacketIntervalNanos()).isEqualTo(50_000);
+  }
+
+  @Test
+  void brokersLearnOfASuccessorBeforeItsFirstEntryCommits() {
+    scenario.network.setDelay(Duration.ofMillis(20), Duration.ofMillis(21));
+    ClusterView view = scenario.cluster.brokers.get(0).getLoops().get(0).context().cluster();
+    shardLeader.killProcess();
+
+    scenario.context.simulator.runUntil(() -> view.getLeaderId(1) == 2, Duration.ofSeconds(1));
+
+    assertThat(scenario.cluster.findLeader(1)).isNull();
+  }
+
+  @Test
+  void pausedLeaderIsReplacedAfterTheTimeout() {
+    assertThat(measureLongestCommit(shardLeader.getProcess()::pause)).isLessThan(260);
+  }
+
+  @Test
+  void twoLeadersThatLosePowerAreReplacedTogether() {
+    Runnable fault = () -> scenario.cluster.nodes.subList(1, 3).forEach(SimulatedNode::losePower);
+
+    assertThat(measureLongestCommit(fault)).isLessThan(300);
+    assertThat(getLeaderIds()).containsExactly(0, 0, 3, 3);
+  }
+
+  @Test
+  void successorThatStartsSlowlyIsNotReplaced() {
+    shardLeader.killProcess();
+    scenario.runFor(Duration.ofMillis(100));
+
+    scenario.cluster.nodes.get(2).getProcess().pauseFor(Duration.ofMillis(500));
+
+    scenario.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.cluster.findLeader(1).findReplica(1).getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void commitsResumeWhenAMajorityReturns() {
+    scenario.cluster.nodes.subList(1, 4).forEach(node -> node.getProcess().pause());
+    scenario.runFor(Duration.ofSeconds(8));
+
+    shardLeader.getProcess().resume();
+
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(load.measureLatencies(Duration.ofSeconds(1)).getMaxMillis()).isLessThan(50);
+  }
+
+  @Test
+  void slowSenderIsDemotedAndLaterReinstated() {
+    scenario.network.setSendDelay(shardLeader.getHost(), Duration.ofMillis(200));
+
+    assertDemotion(Cause.SLOW);
+    scenario.runFor(FAULT_DURATION);
+    assertThat(getLeaderIds()).doesNotContain(1);
+
+    scenario.network.healLinks();
+    scenario.runFor(Duration.ofSeconds(28));
+    assertThat(getLeaderIds()).doesNotContain(1);
+    assertThat(load.measureLatencies(Duration.ofSeconds(6)).getMaxMillis()).isLessThan(50);
+    assertThat(getLeaderIds()).containsExactly(0, 1, 2, 3);
+    scenario.checkPromises();
+  }
+
+  @Test
+  void slowMetadataLeaderIsDemoted() {
+    scenario.network.setSendDelay("node0", Duration.ofMillis(200));
+
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(getLeaderIds()).containsExactly(1, 1, 2, 3);
+  }
+
+  @Test
+  void controllerThatRunsATenthOfTheTimeIsDemoted() {
+    scenario.context.scheduleRepeating(
+        Duration.ofMillis(100), () -> shardLeader.getProcess().pauseFor(Duration.ofMillis(90)));
+
+    assertDemotion(Cause.SLOW);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORE_READ", "STORE_WRITE", "SYNC", "FILE_WRITE"})
+  void controllerWithAStalledDiskOperationIsDemoted(DiskOperation operation) {
+    shardLeader.disk.stallOperation(operation, FAULT_DURATION);
+
+    assertDemotion(Cause.DISK);
+  }
+
+  @Test
+  void controllerThatLosesPacketsIsDemoted() {
+    shardLeader.getProcess().setReportedLoss(50);
+
+    assertDemotion(Cause.PACKET_LOSS);
+  }
+
+  @Test
+  void shardLeavesAControllerWhoseAnnouncingLoopHasStalled() {
+    // Each start draws a number of event loops.
+    while (shardLeader.getLoops().size() == 1) {
+      shardLeader.killProcess();
+      shardLeader.startProcess();
+      scenario.waitUntil(Duration.ofSeconds(5), shardLeader::isServing);
+    }
+    scenario.waitUntil(FAULT_DURATION, () -> scenario.cluster.findLeader(1) == shardLeader);
+
+    shardLeader.getProcess().stallLoop(0, FAULT_DURATION);
+
+    assertThat(load.measureLatencies(Duration.ofSeconds(2)).getMaxMillis()).isLessThan(50);
+    assertThat(getLeaderIds()).doesNotContain(1);
+    scenario.commitTransaction(scenario.openProducer());
+  }
+
+  @Test
+  void flappingControllerCausesOneElection() {
+    long electionCount = scenario.getElectionCount();
+
+    for (int count = 0; count < 12; count++) {
+      shardLeader.getProcess().pauseFor(Duration.ofSeconds(1));
+      scenario.runFor(Duration.ofSeconds(4));
+    }
+
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount + 1);
+  }
+
+  @Test
+  void loadThatSlowsEveryLeaderMovesItsShardOnce() {
+    scenario.network.setInterceptor(
+        (source, target, message) -> {
+          SimulatedNode leader = scenario.cluster.findLeader(3);
+          return leader != null && leader.getHost().equals(source) ? 60_000_000 : 0;
+        });
+    long electionCount = scenario.getElectionCount();
+
+    scenario.runFor(FAULT_DURATION);
+
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount + 1);
+  }
+
+  @Test
+  void pausesOfAllControllersExtendTheTimeout() {
+    for (SimulatedNode node : scenario.cluster.controllers) {
+      scenario.context.scheduleRepeating(
+          Duration.ofMillis(3_000 + 170L * node.getNodeId()),
+          () -> node.getProcess().pauseFor(Duration.ofMillis(300)));
+    }
+    scenario.runFor(Duration.ofSeconds(5));
+    long electionCount = scenario.getElectionCount();
+
+    scenario.runFor(Duration.ofSeconds(25));
+
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  private long measureLongestCommit(Runnable fault) {
+    scenario.context.simulator.schedule(Duration.ofMillis(200), fault);
+    long longestMillis = load.measureLatencies(Duration.ofSeconds(1)).getMaxMillis();
+    assertThat(getLeaderIds()).doesNotContain(1);
+    return longestMillis;
+  }
+
+  private void assertDemotion(Cause cause) {
+    assertThat(load.measureLatencies(Duration.ofSeconds(2)).getMaxMillis()).isLessThan(2_000);
+    assertThat(getLeaderIds()).containsExactly(0, 2, 2, 3);
+    assertThat(load.measureLatencies(Duration.ofSeconds(2)).getMaxMillis()).isLessThan(50);
+    assertThat(scenario.cluster.nodes.get(2).findLoop(1).raft().getControllerImpairments())
+        .extracting(Impairment::nodeId, Impairment::cause)
+        .containsExactly(tuple(1, cause));
+  }
+
+  private List<Integer> getLeaderIds() {
+    return IntStream.rangeClosed(0, 3)
+        .mapToObj(groupId -> scenario.cluster.findLeader(groupId).getNodeId())
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Committed;
+import io.verdict.protocol.metadata.AdminOperation;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class DelayedDeleteRecordsTest {
+  private static final String TOPIC = "purged";
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+  private final SimulatedProducer producer = scenario.openProducer();
+
+  @Test
+  void delayedDeleteRecordsKeepsTheRecordsOfARecreatedTopic() {
+    performOperation(Topics.createOperation(TOPIC, 1));
+    commitRecord("old");
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId());
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    client.delayNextRequest(ApiKeys.DELETE_RECORDS, ofSeconds(20));
+    var topic =
+        new DeleteRecordsTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new DeleteRecordsPartition().setOffset(1)));
+    assertThat(client.callNode(leader, new DeleteRecordsRequestData().setTopics(List.of(topic))))
+        .isEqualTo(Errors.NETWORK_EXCEPTION);
+
+    do {
+      performOperation(new AdminOperation.DeleteTopic(TOPIC));
+      performOperation(Topics.createOperation(TOPIC, 1));
+    } while (!leader.equals(scenario.cluster.findLeader(getGroupId())));
+    commitRecord("new");
+    assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isZero();
+    scenario.runFor(ofSeconds(20));
+
+    assertThat(leader.findPartition(getGroupId()).getLogStartOffset())
+        .as("after the arrival")
+        .isZero();
+
+    assertThat(client.callNode(leader, new DeleteRecordsRequestData().setTopics(List.of(topic))))
+        .isEqualTo(Errors.NONE);
+    assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isEqualTo(1);
+  }
+
+  private int getGroupId() {
+    return scenario.cluster.getMetadata().getTopic(TOPIC).groupIds()[0];
+  }
+
+  private void commitRecord(String key) {
+    var call =
+        producer
+            .getClient()
+            .commitRecordsAsync(key, List.of(new ProducerRecord<>(TOPIC, new byte[1])));
+    scenario.waitUntil(ofSeconds(10), call::isDone);
+    assertThat(call.join()).isInstanceOf(Committed.class);
+  }
+
+  private void performOperation(AdminOperation operation) {
+    var call = scenario.simulation.workload.resolvers.get(0).admin.performOperationAsync(operation);
+    scenario.waitUntil(ofSeconds(10), call::isDone);
+    call.join();
+    scenario.runFor(ofMillis(300));
+  }
+}

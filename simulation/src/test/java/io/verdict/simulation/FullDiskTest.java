@@ -1,0 +1,123 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.verdict.client.Committed;
+import io.verdict.client.VerdictProducer;
+import io.verdict.testkit.history.Event;
+import io.verdict.testkit.history.Event.Api;
+import io.verdict.testkit.history.Event.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+
+/** Disks whose free space is below the reserve, on whole clusters. All times are simulated. */
+class FullDiskTest {
+  private static final long USABLE_BYTES = 64 << 20;
+
+  private final Scenario scenario = Scenario.startCluster(3, 3, 3);
+  private final SimulatedProducer producer = scenario.openProducer();
+  private final List<CheckoutAttempt> attempts = new ArrayList<>();
+
+  @Test
+  void fullMinorityGivesUpItsLeadershipsAndFailsNoCheckout() {
+    scenario.runFor(Duration.ofSeconds(5));
+    List<SimulatedNode> fullNodes =
+        List.of(scenario.cluster.controllers.get(0), scenario.cluster.brokers.get(0));
+    assertThat(listLeaders()).containsAll(fullNodes);
+    fillDisks(fullNodes);
+
+    for (int count = 0; count < 100; count++) {
+      startCheckout(Api.COMMIT_RECORDS);
+      scenario.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(listLeaders()).doesNotContainAnyElementsOf(fullNodes);
+    assertThat(attempts).map(CheckoutAttempt::getProducerResult).containsOnly(Result.COMMITTED);
+    fullNodes.forEach(node -> node.disk.clearFaults());
+    scenario.waitUntil(Duration.ofMinutes(2), () -> listLeaders().containsAll(fullNodes));
+    scenario.checkPromises();
+  }
+
+  @Test
+  void fullBrokerMajorityAbortsWritesAtOnce() {
+    fillDisks(scenario.cluster.brokers.subList(0, 2));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(runCheckout(Api.TRANSACTION, Duration.ofMillis(50))).isEqualTo(Result.ABORTED);
+    assertThat(runCheckout(Api.COMMIT_RECORDS, Duration.ofMillis(50))).isEqualTo(Result.UNKNOWN);
+    assertRecovery();
+  }
+
+  @Test
+  void fullBrokerAndFailedBrokerAbortWritesAtOnce() {
+    scenario.runFor(Duration.ofSeconds(5));
+    fillDisks(scenario.cluster.brokers.subList(0, 1));
+    scenario.cluster.brokers.get(1).killProcess();
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(runCheckout(Api.TRANSACTION, Duration.ofMillis(50))).isEqualTo(Result.ABORTED);
+    assertRecovery();
+  }
+
+  @Test
+  void fullControllerMajorityRefusesNewTransactionsAndStillResolves() {
+    CheckoutAttempt earlier = scenario.commitTransaction(producer);
+    fillDisks(scenario.cluster.controllers.subList(0, 2));
+    // Some of these reach a shard after it has noticed, and before their producer has.
+
+    for (int count = 0; count < 100; count++) {
+      startCheckout(count % 2 == 0 ? Api.TRANSACTION : Api.COMMIT_RECORDS);
+      scenario.runFor(Duration.ofMillis(20));
+    }
+    assertThat(attempts).noneMatch(CheckoutAttempt::isPending);
+    assertThat(attempts).map(CheckoutAttempt::getProducerResult).contains(Result.ABORTED);
+
+    assertThat(runCheckout(Api.TRANSACTION, Duration.ofMillis(1))).isEqualTo(Result.REFUSED);
+    assertThat(runCheckout(Api.COMMIT_RECORDS, Duration.ofMillis(1))).isEqualTo(Result.REFUSED);
+    var config = scenario.cluster.createClientConfig();
+    config.put("max.block.ms", 500);
+    var opening =
+        VerdictProducer.openAsync(
+            config, new ByteArraySerializer(), new ByteArraySerializer(), producer.getLoop());
+    var outcome = scenario.resolveHandle(earlier);
+    scenario.waitUntil(Duration.ofSeconds(1), () -> outcome.isDone() && opening.isDone());
+    assertThatThrownBy(opening::join).hasMessageContaining("free disk space");
+    assertThat(outcome.join()).isInstanceOf(Committed.class);
+    assertRecovery();
+  }
+
+  private void assertRecovery() {
+    scenario.cluster.nodes.forEach(node -> node.disk.clearFaults());
+    scenario.runFor(Duration.ofMillis(1_500));
+    scenario.commitTransaction(producer);
+    Resolver resolver = scenario.simulation.workload.resolvers.get(0);
+    attempts.forEach(attempt -> CheckoutWorkload.resolveAttempt(resolver, attempt));
+    scenario.waitUntil(Duration.ofSeconds(1), resolver::isIdle);
+    scenario.checkPromises();
+  }
+
+  private static void fillDisks(List<SimulatedNode> nodes) {
+    nodes.forEach(node -> node.disk.limitUsableBytes(USABLE_BYTES));
+  }
+
+  private List<SimulatedNode> listLeaders() {
+    return scenario.cluster.getGroupIds().stream().map(scenario.cluster::findLeader).toList();
+  }
+
+  private CheckoutAttempt startCheckout(Api api) {
+    CheckoutAttempt attempt = scenario.startCheckout(producer, api, Event.Intent.COMMIT);
+    attempts.add(attempt);
+    return attempt;
+  }
+
+  private Result runCheckout(Api api, Duration timeout) {
+    CheckoutAttempt attempt = startCheckout(api);
+    scenario.runFor(timeout);
+    assertThat(attempt.isPending()).isFalse();
+    return attempt.getProducerResult();
+  }
+}

@@ -1,0 +1,235 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.server.kafka.KafkaConnection;
+import io.verdict.server.kafka.KafkaTransport;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What Kafka clients are told by a leader that no longer serves. Durations are simulated time. */
+class KafkaRedirectionTest {
+  private static final String TOPIC = Topics.PERMANENT.get(0);
+
+  private final Scenario scenario = Scenario.startCluster(3, 6, 12);
+  private PartitionMetadata partition;
+  private SimulatedNode leader;
+
+  /** Requests arrive on loop 0, and the partition belongs to another loop. */
+  @BeforeEach
+  void selectPartition() {
+    scenario.runFor(ofSeconds(4));
+    int groupId =
+        Arrays.stream(scenario.cluster.getMetadata().getTopic(TOPIC).groupIds())
+            .filter(id -> scenario.cluster.findLeader(id).findLoop(id).context().loopIndex() > 0)
+            .findFirst()
+            .orElseThrow();
+    partition = scenario.cluster.getMetadata().getPartition(groupId);
+    leader = scenario.cluster.findLeader(groupId);
+  }
+
+  @Test
+  void isolatedLeaderEndsParkedFetch() {
+    Exchange fetch = startParkedFetch();
+    scenario.network.isolateHost(leader.getHost());
+    assertThat(fetch.awaitResponse(ofSeconds(2)).errorCounts())
+        .containsKey(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void isolatedLeaderReportsNoEndOffsetOnceItHasSuccessor() {
+    scenario.network.isolateHost(leader.getHost());
+    scenario.waitUntil(
+        ofSeconds(2), () -> !leader.equals(scenario.cluster.findLeader(partition.groupId())));
+    var query =
+        new ListOffsetsPartition()
+            .setPartitionIndex(partition.partitionIndex())
+            .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+    var request =
+        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
+            .setTargetTimes(
+                ListOffsetsRequest.toListOffsetsTopics(Map.of(getTopicPartition(), query)))
+            .build((short) 6);
+    assertThat(new Exchange(leader, request).awaitResponse(ofSeconds(2)).errorCounts())
+        .containsOnlyKeys(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void isolatedLeaderRedirectsTransactionalWrite() {
+    var producer =
+        new BlockingKafkaClient(scenario, /* isJava= */ true).initializeProducer("checkout");
+    scenario.network.isolateHost(leader.getHost());
+    scenario.runFor(ofSeconds(5));
+    MemoryRecords batch =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            producer.producerId(),
+            producer.producerEpoch(),
+            0,
+            new SimpleRecord(new byte[1]));
+    var request =
+        new ProduceRequest(
+            KafkaRequests.createProduce("checkout", getTopicPartition(), batch),
+            KafkaRequests.getVersion(ApiKeys.PRODUCE));
+    assertThat(new Exchange(leader, request).awaitResponse(ofSeconds(2)).errorCounts())
+        .containsOnlyKeys(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void isolatedLeaderNamesNoLeaderAndClosesConnection() {
+    scenario.network.isolateHost(leader.getHost());
+    scenario.runFor(ofSeconds(3));
+    Exchange exchange = requestMetadata(leader);
+    assertThat(awaitLeaderId(exchange)).isEqualTo(-1);
+    assertThat(exchange.isClosed).isTrue();
+  }
+
+  @Test
+  void isolatedBrokerNamesNoCoordinatorAndClosesConnection() {
+    scenario.network.isolateHost(leader.getHost());
+    scenario.runFor(ofSeconds(3));
+    var data =
+        new FindCoordinatorRequestData()
+            .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+            .setCoordinatorKeys(List.of("checkout"));
+    Exchange exchange = new Exchange(leader, new FindCoordinatorRequest.Builder(data).build());
+    assertThat(exchange.awaitResponse(ofMillis(100)).errorCounts())
+        .containsOnlyKeys(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(exchange.isClosed).isTrue();
+  }
+
+  @Test
+  void leaderWithoutControllersKeepsServing() {
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(ofSeconds(5));
+    Exchange exchange = requestMetadata(leader);
+    assertThat(awaitLeaderId(exchange)).isEqualTo(leader.getNodeId());
+    assertThat(exchange.isClosed).isFalse();
+  }
+
+  @Test
+  void endsFetchOfPartitionOnStalledLoop() {
+    Exchange fetch = startParkedFetch();
+    leader
+        .getProcess()
+        .stallLoop(leader.findLoop(partition.groupId()).context().loopIndex(), ofSeconds(20));
+    assertThat(fetch.awaitResponse(ofMillis(300)).errorCounts())
+        .containsKey(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void omitsPausedBrokerFromMetadata() {
+    leader.getProcess().pause();
+    scenario.runFor(ofMillis(300));
+    SimulatedNode successor = scenario.cluster.findLeader(partition.groupId());
+    var response = (MetadataResponse) requestMetadata(successor).awaitResponse(ofMillis(100));
+    assertThat(response.brokersById()).hasSize(5).doesNotContainKey(leader.getNodeId());
+  }
+
+  private TopicPartition getTopicPartition() {
+    return new TopicPartition(TOPIC, partition.partitionIndex());
+  }
+
+  private Exchange startParkedFetch() {
+    var data = new FetchRequest.PartitionData(Uuid.ZERO_UUID, 0, -1, 1 << 20, Optional.empty());
+    Exchange fetch =
+        new Exchange(
+            leader,
+            FetchRequest.Builder.forConsumer(
+                    (short) 12, 60_000, 1, Map.of(getTopicPartition(), data))
+                .build());
+    scenario.runFor(ofMillis(100));
+    assertThat(fetch.response).isNull();
+    return fetch;
+  }
+
+  private Exchange requestMetadata(SimulatedNode node) {
+    return new Exchange(node, new MetadataRequest.Builder(List.of(TOPIC), false).build());
+  }
+
+  private int awaitLeaderId(Exchange exchange) {
+    var response = (MetadataResponse) exchange.awaitResponse(ofMillis(100));
+    return response
+        .data()
+        .topics()
+        .find(TOPIC)
+        .partitions()
+        .get(partition.partitionIndex())
+        .leaderId();
+  }
+
+  /** One request on a connection of its own. */
+  private final class Exchange implements KafkaTransport {
+    private final RequestHeader header;
+    private ByteBuffer response;
+    private boolean isClosed;
+
+    Exchange(SimulatedNode node, AbstractRequest request) {
+      header = new RequestHeader(request.apiKey(), request.version(), "test", 1);
+      node.getProcess()
+          .getLoops()
+          .get(0)
+          .execute(
+              () -> {
+                KafkaConnection connection = node.getKafkaNode().openConnection(0, this);
+                connection.receiveRequest(request.serializeWithHeader(header));
+              });
+    }
+
+    AbstractResponse awaitResponse(Duration timeout) {
+      scenario.waitUntil(timeout, () -> response != null);
+      return AbstractResponse.parseResponse(response, header);
+    }
+
+    @Override
+    public void sendResponse(ByteBuffer bytes) {
+      response = bytes;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {}
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    @Override
+    public String getClientHost() {
+      return "127.0.0.1";
+    }
+  }
+}

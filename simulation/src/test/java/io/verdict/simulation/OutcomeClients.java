@@ -1,0 +1,119 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.verdict.client.Committed;
+import io.verdict.client.FinalOutcome;
+import io.verdict.client.Outcome;
+import io.verdict.client.Transaction;
+import io.verdict.client.Unknown;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictException;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.TransactionHandle;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking calls of the public clients on a scenario's cluster, outside its history. */
+final class OutcomeClients {
+  private static final List<ProducerRecord<String, String>> RECORDS =
+      List.of(new ProducerRecord<>("outcomes", "order"));
+
+  final VerdictAdmin admin;
+  private final Scenario scenario;
+  private final EventLoop loop;
+
+  OutcomeClients(Scenario scenario) {
+    this.scenario = scenario;
+    loop = scenario.context.simulator.startProcess("application", 1).getLoops().get(0);
+    admin = VerdictAdmin.open(scenario.cluster.createClientConfig(), loop);
+  }
+
+  void createTopic() {
+    waitFor(admin.createTopicAsync("outcomes", 1, Map.of()));
+    scenario.runFor(Duration.ofSeconds(1));
+  }
+
+  Instant getNow() {
+    return Instant.ofEpochMilli(loop.getWallClockMillis());
+  }
+
+  VerdictProducer<String, String> openProducer(@Nullable String transactionalId) {
+    Map<String, Object> config = scenario.cluster.createClientConfig();
+    if (transactionalId != null) {
+      config.put("transactional.id", transactionalId);
+    }
+    return waitFor(
+        VerdictProducer.openAsync(config, new StringSerializer(), new StringSerializer(), loop));
+  }
+
+  Outcome commitKey(
+      VerdictProducer<String, String> producer, String key, @Nullable Instant creationTime) {
+    return waitFor(producer.commitRecordsAsync(key, creationTime, RECORDS));
+  }
+
+  TransactionHandle commitNewKey(VerdictProducer<String, String> producer, String key) {
+    Outcome outcome = commitKey(producer, key, null);
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Committed.class, committed -> assertThat(committed.duplicate()).isFalse());
+    return ((Committed) outcome).handle();
+  }
+
+  Transaction flushTransaction(VerdictProducer<String, String> producer) {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, RECORDS.get(0));
+    waitFor(producer.flushTransactionAsync(transaction));
+    return transaction;
+  }
+
+  /** Returns the key handle of a refused call. */
+  Handle createKeyHandle(String key) {
+    VerdictProducer<String, String> producer = openProducer(null);
+    waitFor(producer.closeAsync());
+    return ((Unknown) commitKey(producer, key, null)).handle();
+  }
+
+  FinalOutcome resolveHandle(Handle handle) {
+    return waitFor(admin.resolveOutcomeAsync(handle));
+  }
+
+  void assertError(CompletableFuture<?> call, ErrorCode expected) {
+    assertThatThrownBy(() -> waitFor(call))
+        .cause()
+        .isInstanceOfSatisfying(
+            VerdictException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(expected));
+  }
+
+  /** Asserts that no call with {@code creationTime} answers for {@code key}. */
+  void assertWithheld(
+      VerdictProducer<String, String> producer,
+      String key,
+      Instant creationTime,
+      ErrorCode expected) {
+    Unknown unknown = (Unknown) commitKey(producer, key, creationTime);
+    assertThat(unknown.reason()).hasToString(expected.name());
+    assertError(admin.resolveOutcomeAsync(unknown.handle()), expected);
+    assertError(admin.lookupKeyAsync(key, creationTime), expected);
+    assertError(admin.resolveKeyAsync(key, creationTime), expected);
+    Outcome claim =
+        waitFor(producer.commitTransactionAsync(producer.beginTransaction(key, creationTime)));
+    assertThat(((Unknown) claim).reason()).isEqualTo(unknown.reason());
+  }
+
+  <T> T waitFor(CompletableFuture<T> future) {
+    scenario.waitUntil(Duration.ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}

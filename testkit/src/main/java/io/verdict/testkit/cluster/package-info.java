@@ -1,8 +1,0 @@
-/**
- * Runs whole clusters of real nodes and clients in the simulator, under faults drawn from a seed,
- * and checks every promise.
- */
-@NullMarked
-package io.verdict.testkit.cluster;
-
-import org.jspecify.annotations.NullMarked;

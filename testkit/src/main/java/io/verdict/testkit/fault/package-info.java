@@ -1,5 +1,0 @@
-/** Selects the nodes of a real cluster, injects faults into them, and records the outages. */
-@NullMarked
-package io.verdict.testkit.fault;
-
-import org.jspecify.annotations.NullMarked;
