@@ -85,7 +85,7 @@ class ArchitectureTest {
 
   @Test
   void keepsServerPackagesFreeOfCycles() {
-    slices().matching("io.verdict.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+    slices().matching("io.verdict.server.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

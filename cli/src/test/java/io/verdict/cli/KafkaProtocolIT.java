@@ -14,7 +14,7 @@ import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.kafka.KafkaProducerId;
+import io.verdict.server.kafka.transaction.KafkaProducerId;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.net.Address;
-import io.verdict.server.kafka.RequestGuard;
+import io.verdict.server.kafka.connection.RequestGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

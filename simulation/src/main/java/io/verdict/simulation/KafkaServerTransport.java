@@ -1,8 +1,8 @@
 package io.verdict.simulation;
 
-import io.verdict.server.kafka.KafkaConnection;
 import io.verdict.server.kafka.KafkaNode;
-import io.verdict.server.kafka.KafkaTransport;
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaTransport;
 import io.verdict.testkit.simulator.SimulatedSocket;
 import java.nio.ByteBuffer;
 

@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.server.kafka.KafkaConnection;
-import io.verdict.server.kafka.KafkaTransport;
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaTransport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;

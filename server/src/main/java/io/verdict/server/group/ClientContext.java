@@ -1,7 +1,7 @@
 package io.verdict.server.group;
 
 import com.google.common.net.InetAddresses;
-import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.server.kafka.connection.KafkaRequest;
 import java.net.InetAddress;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;

@@ -1,9 +1,9 @@
 package io.verdict.server.group;
 
 import io.verdict.protocol.InvariantViolation;
-import io.verdict.server.kafka.ApiHandler;
-import io.verdict.server.kafka.KafkaLoop;
-import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;

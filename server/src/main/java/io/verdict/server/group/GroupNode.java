@@ -1,7 +1,7 @@
 package io.verdict.server.group;
 
 import io.verdict.runtime.Worker;
-import io.verdict.server.kafka.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaLoop;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;

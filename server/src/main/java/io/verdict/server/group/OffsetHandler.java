@@ -2,7 +2,7 @@ package io.verdict.server.group;
 
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.group.RequestValidator.Topic;
-import io.verdict.server.kafka.KafkaRequest;
+import io.verdict.server.kafka.connection.KafkaRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
-import io.verdict.server.kafka.KafkaTypes;
+import io.verdict.server.kafka.common.KafkaTypes;
 import io.verdict.server.runtime.LoopContext;
 import java.util.List;
 import java.util.function.ObjIntConsumer;

@@ -2,7 +2,7 @@ package io.verdict.server.group;
 
 import com.google.common.collect.Sets;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.server.kafka.KafkaTypes;
+import io.verdict.server.kafka.common.KafkaTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

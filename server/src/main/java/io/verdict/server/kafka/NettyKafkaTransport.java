@@ -10,6 +10,9 @@ import io.verdict.protocol.netty.KafkaChannelHandler;
 import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.protocol.netty.RetainedBuffers;
 import io.verdict.protocol.security.Authenticator;
+import io.verdict.server.kafka.common.MemoryBudget;
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -29,13 +32,13 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
 
   private static final int MAX_ANONYMOUS_FRAME_BYTES = 4 << 10;
 
-  private final KafkaNode node;
+  private final MemoryBudget responseBudget;
   private final Channel channel;
   private final NettyLoop loop;
   private final @Nullable KafkaConnection connection;
 
   private NettyKafkaTransport(KafkaNode node, Channel channel, int loopIndex, NettyLoop loop) {
-    this.node = node;
+    this.responseBudget = node.getResources().responseBudget;
     this.channel = channel;
     this.loop = loop;
     this.connection = node.openConnection(loopIndex, this);
@@ -50,7 +53,8 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
       NettyKafkaTransport transport = new NettyKafkaTransport(node, channel, loopIndex, loop);
       channel
           .pipeline()
-          .addLast(new FrameDecoder(node.requestBudget, transport.connection), transport);
+          .addLast(
+              new FrameDecoder(node.getResources().requestBudget, transport.connection), transport);
       if (transport.connection == null) {
         channel.close();
       }
@@ -61,10 +65,10 @@ public final class NettyKafkaTransport extends ChannelInboundHandlerAdapter
   public void sendResponse(ByteBuffer response) {
     int sizeBytes = response.remaining();
     ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + sizeBytes);
-    node.responseBudget.reserveBytes(sizeBytes);
+    responseBudget.reserveBytes(sizeBytes);
     channel
         .write(frame.writeInt(sizeBytes).writeBytes(response))
-        .addListener(result -> node.responseBudget.releaseBytes(sizeBytes));
+        .addListener(result -> responseBudget.releaseBytes(sizeBytes));
     loop.scheduleFlush(channel);
   }
 

@@ -12,8 +12,8 @@ import io.verdict.runtime.Worker;
 import io.verdict.server.coordinator.RocksDbStoreFactory;
 import io.verdict.server.fault.FaultInjector;
 import io.verdict.server.identity.DataDirectory;
-import io.verdict.server.kafka.KafkaProducerId;
 import io.verdict.server.kafka.NettyKafkaTransport;
+import io.verdict.server.kafka.transaction.KafkaProducerId;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.ThreadWorkerFactory;
@@ -99,8 +99,8 @@ public final class ServerProcess {
     renewReserve.run();
     EventLoop firstLoop = network.getLoops().get(0);
     firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
-    node.getKafkaNode().setEndTxnRetryRequired(isEndTxnRetryRequired);
-    node.getKafkaNode().setMaxTransactionTimeoutMillis(maxTransactionTimeoutMillis);
+    node.getKafkaNode().getResources().setEndTxnRetryRequired(isEndTxnRetryRequired);
+    node.getKafkaNode().getResources().setMaxTransactionTimeoutMillis(maxTransactionTimeoutMillis);
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
     if (httpListener != null) {
       HttpSettings.startService(httpListener, security, config, node, authenticator);

@@ -11,8 +11,8 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.broker.Partition;
-import io.verdict.server.kafka.KafkaConnection;
-import io.verdict.server.kafka.KafkaTransport;
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaTransport;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -149,7 +149,7 @@ final class GroupFixture {
             });
     nodes[nodeId] = awaitResult(started);
     // Each request has its own connection, so none would count as a retry.
-    nodes[nodeId].getKafkaNode().setEndTxnRetryRequired(false);
+    nodes[nodeId].getKafkaNode().getResources().setEndTxnRetryRequired(false);
   }
 
   /** Kills the group's coordinator, waits for its successor, and restarts it. */

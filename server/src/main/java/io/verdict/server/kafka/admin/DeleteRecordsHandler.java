@@ -1,0 +1,169 @@
+package io.verdict.server.kafka.admin;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Versions;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.PartitionCleaner;
+import io.verdict.server.kafka.common.PendingResponse;
+import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.ConnectionAttachment;
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.connection.SendTimeBounds;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+
+/** Advances the log start offsets of partitions, on a majority of their replicas. */
+final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData> {
+  private final KafkaLoop loop;
+
+  private record Result(Errors error, long offset) {
+    Result(Errors error) {
+      this(error, -1);
+    }
+  }
+
+  /** What a connection's requests for offset -1 have found, until they are repeated. */
+  private static final class ObservedHighWatermarks implements ConnectionAttachment {
+    final Map<Integer, Long> offsetsByGroupId = new HashMap<>();
+  }
+
+  DeleteRecordsHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, DeleteRecordsRequestData data) {
+    DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    SendTimeBounds sendTime = request.getConnection().getSendTime();
+    for (DeleteRecordsTopic topic : data.topics()) {
+      DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      response.topics().add(topicResult);
+      for (DeleteRecordsPartition deletion : topic.partitions()) {
+        int index = deletion.partitionIndex();
+        DeleteRecordsPartitionResult target =
+            new DeleteRecordsPartitionResult().setPartitionIndex(index);
+        topicResult.partitions().add(target);
+        Consumer<Result> callback =
+            pending.addPart(
+                result ->
+                    target.setErrorCode(result.error().code()).setLowWatermark(result.offset()));
+        int groupId = new PartitionKey(topic.name(), index).findGroupId(loop.getMetadata());
+        if (groupId == PartitionKey.NO_GROUP) {
+          callback.accept(new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        } else if (loop.getMetadata().getClusterVersion() < Versions.V2) {
+          callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
+        } else if (deletion.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
+          deleteAllRecords(request.getConnection(), groupId, callback);
+        } else if (sendTime.mayPrecedePartition(groupId)) {
+          // A delayed request may be for a deleted topic of the same name.
+          Runnable refuse = () -> callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+          sendTime.handleConflict(
+              SendTimeBounds.Bound::nextGroupId,
+              arrival -> {
+                if (groupId < arrival.baseVersion()) {
+                  callLeader(groupId, deletion.offset(), callback);
+                } else {
+                  refuse.run();
+                }
+              },
+              refuse);
+        } else {
+          callLeader(groupId, deletion.offset(), callback);
+        }
+      }
+    }
+    pending.completePart();
+  }
+
+  /**
+   * A delayed request must not delete later records. So the high watermark is read first, and is
+   * used once the client has shown that it still waits.
+   */
+  private void deleteAllRecords(
+      KafkaConnection connection, int groupId, Consumer<Result> callback) {
+    Map<Integer, Long> observedOffsets =
+        connection.getAttachment(ObservedHighWatermarks.class, ObservedHighWatermarks::new)
+            .offsetsByGroupId;
+    Long observedOffset = observedOffsets.remove(groupId);
+    if (observedOffset != null) {
+      callLeader(groupId, observedOffset, callback);
+      return;
+    }
+    callLeader(
+        groupId,
+        DeleteRecordsRequest.HIGH_WATERMARK,
+        result -> {
+          if (result.error() != Errors.NONE) {
+            callback.accept(result);
+            return;
+          }
+          connection
+              .getSendTime()
+              .handleConflict(
+                  SendTimeBounds.Bound::monotonicNanos,
+                  order -> callLeader(groupId, result.offset(), callback),
+                  () -> {
+                    observedOffsets.put(groupId, result.offset());
+                    callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+                  });
+        });
+  }
+
+  /** Deletes the records below {@code offset}, or only reads the high watermark if it is -1. */
+  private void callLeader(int groupId, long offset, Consumer<Result> callback) {
+    loop.<Result>callGroupLoop(
+        groupId,
+        (owner, reply) -> {
+          Partition partition = owner.getPartition(groupId);
+          if (partition == null || !partition.isLeader()) {
+            reply.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER));
+          } else {
+            partition
+                .getReplica()
+                .confirmLeadership(
+                    isConfirmed -> deleteRecords(partition, isConfirmed, offset, reply));
+          }
+        },
+        callback);
+  }
+
+  private static void deleteRecords(
+      Partition partition, boolean isConfirmed, long offset, Consumer<Result> callback) {
+    PartitionCleaner cleaner = partition.getCleaner();
+    long stableOffset = partition.getLastStableOffset();
+    if (cleaner == null || !isConfirmed) {
+      callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER));
+    } else if (partition.isInternal()) {
+      callback.accept(new Result(Errors.INVALID_TOPIC_EXCEPTION));
+    } else if (!partition.getTopicConfig().hasRetention()) {
+      callback.accept(new Result(Errors.POLICY_VIOLATION));
+    } else if (offset >= 0 && offset <= stableOffset) {
+      cleaner.deleteRecords(
+          offset,
+          error ->
+              callback.accept(
+                  error == ErrorCode.NONE
+                      ? new Result(Errors.NONE, partition.getLogStartOffset())
+                      : new Result(Errors.NOT_LEADER_OR_FOLLOWER)));
+    } else if (!partition.hasResolvedInheritedTransactions()) {
+      callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+    } else if (offset == DeleteRecordsRequest.HIGH_WATERMARK) {
+      callback.accept(new Result(Errors.NONE, stableOffset));
+    } else {
+      callback.accept(new Result(Errors.OFFSET_OUT_OF_RANGE));
+    }
+  }
+}

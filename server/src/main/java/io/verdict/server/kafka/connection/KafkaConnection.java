@@ -1,0 +1,301 @@
+package io.verdict.server.kafka.connection;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.security.Authenticator;
+import io.verdict.server.kafka.common.MemoryBudget;
+import io.verdict.server.security.Authorizer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decodes one client's requests and returns the responses in request order. Consecutive Produce
+ * requests run concurrently; any other request runs alone. It is confined to its event loop.
+ */
+public final class KafkaConnection {
+  /** The largest Produce request, which has room for two batches of the largest size. */
+  public static final int MAX_REQUEST_BYTES = 17 << 20;
+
+  /** Lower, because decoding other requests takes many times their size. */
+  private static final int MAX_CONTROL_REQUEST_BYTES = 4 << 20;
+
+  private static final int MAX_PIPELINED_REQUESTS = 32;
+  private static final int MAX_PIPELINED_BYTES = 8 << 20;
+
+  /** Kafka's default, which clients undercut with their own idle timeout. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final ThrottledLog REFUSALS = new ThrottledLog(KafkaConnection.class);
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+
+  public final KafkaLoop loop;
+
+  private final SendTimeBounds sendTime;
+  private final KafkaTransport transport;
+  private final MemoryBudget requestBudget;
+  private final EventLoop.Timer idleTimer;
+  private final ArrayDeque<ByteBuffer> queuedFrames = new ArrayDeque<>();
+  private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
+  private final Map<Class<?>, ConnectionAttachment> attachments = new LinkedHashMap<>();
+  private @Nullable ClientAuthentication authentication;
+  private @Nullable EndTxnRequestData lastEndTxn;
+  private boolean isJavaClient;
+  private boolean hasRecentActivity;
+  private boolean isProcessing;
+  private boolean isClosed;
+
+  public KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
+    this.loop = loop;
+    this.transport = transport;
+    this.sendTime = new SendTimeBounds(loop, this);
+    this.requestBudget = new MemoryBudget(MAX_PIPELINED_BYTES, loop.node.requestBudget);
+    this.idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
+  }
+
+  /** Returns the authenticated name of the client, or {@link Peer#ANONYMOUS}. */
+  public String getPrincipal() {
+    return Objects.requireNonNullElse(
+        authentication == null ? null : authentication.getPrincipal(), Peer.ANONYMOUS);
+  }
+
+  /** Admits only authentication requests until the client has a principal. */
+  public void requireAuthentication(
+      Authenticator authenticator, @Nullable String certificatePrincipal) {
+    authentication = new ClientAuthentication(loop, this, authenticator, certificatePrincipal);
+  }
+
+  public boolean awaitsAuthentication() {
+    return authentication != null && authentication.getPrincipal() == null;
+  }
+
+  ClientAuthentication getAuthentication() {
+    if (authentication == null) {
+      throw new InvalidRequestException("SASL needs security.protocol=SASL_SSL on the node");
+    }
+    return authentication;
+  }
+
+  RequestGuard createGuard() {
+    return new RequestGuard(getAuthorizer(), getPrincipal());
+  }
+
+  public Authorizer getAuthorizer() {
+    return loop.getContext().authorizer();
+  }
+
+  public SendTimeBounds getSendTime() {
+    return sendTime;
+  }
+
+  boolean isIdle() {
+    return queuedFrames.isEmpty() && activeRequests.isEmpty();
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  public String getClientHost() {
+    return transport.getClientHost();
+  }
+
+  /** Takes ownership of a request, given without its length prefix. */
+  public void receiveRequest(ByteBuffer frame) {
+    if (!isClosed) {
+      requestBudget.reserveBytes(frame.remaining());
+      sendTime.recordArrival();
+      queuedFrames.add(frame);
+      processRequests();
+    }
+  }
+
+  /** Sends and starts what is ready. The transport calls it when it becomes writable. */
+  public void processRequests() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    endFetchWaitIfBlocking();
+    sendResponses();
+    while (canStartRequest()) {
+      startRequest(queuedFrames.removeFirst());
+      endFetchWaitIfBlocking();
+      sendResponses();
+    }
+    isProcessing = false;
+    int requestCount = queuedFrames.size() + activeRequests.size();
+    if (!isClosed) {
+      transport.setReadEnabled(
+          requestCount == 0
+              || (requestCount < MAX_PIPELINED_REQUESTS && requestBudget.getAvailableBytes() > 0));
+    }
+  }
+
+  /** Closes the connection; repeated calls have no effect. Active requests run to completion. */
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    idleTimer.cancel();
+    if (authentication != null) {
+      authentication.cancelTimer();
+    }
+    queuedFrames.forEach(frame -> requestBudget.releaseBytes(frame.remaining()));
+    queuedFrames.clear();
+    attachments.values().forEach(ConnectionAttachment::close);
+    transport.close();
+  }
+
+  /** Returns this connection's attachment of {@code type}, which the first call creates. */
+  public <T extends ConnectionAttachment> T getAttachment(Class<T> type, Supplier<T> factory) {
+    return type.cast(attachments.computeIfAbsent(type, key -> factory.get()));
+  }
+
+  /** Returns whether the client named Apache Kafka's Java library in its ApiVersions request. */
+  public boolean isJavaClient() {
+    return isJavaClient;
+  }
+
+  void setJavaClient(boolean isJavaClient) {
+    this.isJavaClient = isJavaClient;
+  }
+
+  /** Returns whether {@code endTxn} repeats the previous EndTxn of this connection. */
+  public boolean recordEndTxn(EndTxnRequestData endTxn) {
+    boolean isRepeated = endTxn.equals(lastEndTxn);
+    lastEndTxn = endTxn;
+    return isRepeated;
+  }
+
+  void closeAfterError(String description, RuntimeException cause) {
+    REFUSALS.logEvent(
+        () ->
+            "Closing the Kafka connection from %s: %s: %s"
+                .formatted(getClientHost(), description, cause));
+    LOG.debug("Cause", cause);
+    close();
+  }
+
+  /** After a failover, a consumer's Metadata and OffsetForLeaderEpoch queue behind its fetch. */
+  private void endFetchWaitIfBlocking() {
+    if (!queuedFrames.isEmpty() && !hasApiKey(queuedFrames.getFirst(), ApiKeys.FETCH)) {
+      attachments.values().forEach(ConnectionAttachment::onRequestQueued);
+    }
+  }
+
+  private boolean canStartRequest() {
+    if (queuedFrames.isEmpty() || !transport.isWritable()) {
+      return false;
+    }
+    if (activeRequests.isEmpty()) {
+      return true;
+    }
+    ByteBuffer frame = queuedFrames.getFirst();
+    return activeRequests.size() < MAX_PIPELINED_REQUESTS
+        && activeRequests.getLast().getHeader().apiKey() == ApiKeys.PRODUCE
+        && hasApiKey(frame, ApiKeys.PRODUCE);
+  }
+
+  private static boolean hasApiKey(ByteBuffer frame, ApiKeys apiKey) {
+    return frame.remaining() >= Short.BYTES && frame.getShort(frame.position()) == apiKey.id;
+  }
+
+  private void startRequest(ByteBuffer frame) {
+    int sizeBytes = frame.remaining();
+    KafkaRequest request = null;
+    try {
+      int maxBytes =
+          hasApiKey(frame, ApiKeys.PRODUCE) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
+      if (sizeBytes > maxBytes) {
+        throw new InvalidRequestException(
+            "Request of %d bytes exceeds the limit of %d".formatted(sizeBytes, maxBytes));
+      }
+      RequestReader reader = new RequestReader(frame);
+      request = new KafkaRequest(this, reader.readHeader(), sizeBytes);
+      activeRequests.add(request);
+      sendTime.recordStart();
+      dispatchRequest(request, reader);
+    } catch (InvariantViolation e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // The generated parsers report malformed input with many unchecked exception types.
+      if (request == null || activeRequests.removeLastOccurrence(request)) {
+        requestBudget.releaseBytes(sizeBytes);
+      }
+      closeAfterError("Invalid request", e);
+    }
+  }
+
+  private void dispatchRequest(KafkaRequest request, RequestReader reader) {
+    ApiKeys apiKey = request.getHeader().apiKey();
+    if (authentication != null && !authentication.admitsRequest(apiKey)) {
+      throw new InvalidRequestException(apiKey + " needs a client certificate or a SASL login");
+    }
+    if (!getAuthorizer().isReady()) {
+      // A client retries after a disconnection, but treats a denial as fatal.
+      throw new InvalidRequestException("The node has not received the ACLs yet");
+    }
+    KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
+    if (api != null) {
+      ApiMessage data = reader.readBody(request.getHeader());
+      Errors denial = createGuard().checkRequest(apiKey, data);
+      if (denial == Errors.NONE) {
+        api.handler().handleRequest(request, data);
+      } else {
+        RequestDenial.answerRequest(request, data, denial, api.handler());
+      }
+    } else if (apiKey == ApiKeys.API_VERSIONS) {
+      new ApiVersionsHandler(loop).refuseVersion(request);
+    } else {
+      throw new InvalidRequestException(
+          "%s version %d is not supported".formatted(apiKey, request.getVersion()));
+    }
+  }
+
+  private void sendResponses() {
+    while (!activeRequests.isEmpty() && activeRequests.getFirst().isComplete()) {
+      KafkaRequest request = activeRequests.removeFirst();
+      requestBudget.releaseBytes(request.getSizeBytes());
+      hasRecentActivity = true;
+      ByteBuffer response = request.getResponse();
+      if (response != null && !isClosed) {
+        transport.sendResponse(response);
+        sendTime.recordResponse();
+      }
+    }
+  }
+
+  /** Closes the connection if its client has not read a response. */
+  public void closeIfUnwritable() {
+    if (!transport.isWritable()) {
+      REFUSALS.logEvent(
+          () ->
+              "Closing the Kafka connection from %s, which reads no response while memory is low"
+                  .formatted(getClientHost()));
+      close();
+    }
+  }
+
+  private void closeIfIdle() {
+    if (!hasRecentActivity && activeRequests.isEmpty()) {
+      close();
+    }
+    hasRecentActivity = false;
+  }
+}

@@ -1,0 +1,114 @@
+package io.verdict.server.kafka.connection;
+
+import com.google.common.base.Strings;
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
+
+/** A request that awaits its response. It is confined to its connection's event loop. */
+public final class KafkaRequest {
+  /** Kafka Streams appends this to the client id, whatever the application configures. */
+  private static final Pattern STREAMS_PRODUCER_SUFFIX =
+      Pattern.compile("-StreamThread-\\d+-producer$");
+
+  private final int sizeBytes;
+
+  private final KafkaConnection connection;
+  private final RequestHeader header;
+  private boolean isComplete;
+  private @Nullable ByteBuffer response;
+  private Consumer<ApiMessage> responseEditor = data -> {};
+
+  KafkaRequest(KafkaConnection connection, RequestHeader header, int sizeBytes) {
+    this.connection = connection;
+    this.header = header;
+    this.sizeBytes = sizeBytes;
+  }
+
+  public KafkaConnection getConnection() {
+    return connection;
+  }
+
+  /** Returns whether the client may perform {@code operation} on a resource. */
+  public boolean isAllowed(Operation operation, ResourceType type, String resourceName) {
+    return connection
+        .getAuthorizer()
+        .isAllowed(connection.getPrincipal(), operation, type, resourceName);
+  }
+
+  /** Returns whether this node accepts a timeout that was rounded up to {@code timeoutSeconds}. */
+  public boolean isValidTransactionTimeout(int timeoutSeconds) {
+    return (timeoutSeconds - 1) * 1_000 < connection.loop.node.getMaxTransactionTimeoutMillis();
+  }
+
+  /**
+   * Returns the code that tells this client of {@code error}. Kafka Streams stops on
+   * TRANSACTION_ABORTABLE and recovers only from fencing, which other applications treat as fatal.
+   */
+  public short encodeTransactionError(Errors error) {
+    return error == Errors.TRANSACTION_ABORTABLE
+            && STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find()
+        ? Errors.INVALID_PRODUCER_EPOCH.code()
+        : error.code();
+  }
+
+  public int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public RequestHeader getHeader() {
+    return header;
+  }
+
+  public short getVersion() {
+    return header.apiVersion();
+  }
+
+  /** Lets {@code editor} change the handler's response before it is sent. */
+  void setResponseEditor(Consumer<ApiMessage> editor) {
+    responseEditor = editor;
+  }
+
+  /** Sends {@code data} after the responses to all earlier requests. */
+  public void sendResponse(ApiMessage data) {
+    sendResponse(data, getVersion());
+  }
+
+  void sendResponse(ApiMessage data, short version) {
+    responseEditor.accept(data);
+    ResponseHeader responseHeader = header.toResponseHeader();
+    try {
+      response =
+          RequestUtils.serialize(
+              responseHeader.data(), responseHeader.headerVersion(), data, version);
+    } catch (RuntimeException e) {
+      // A response echoes client input, such as a string that its own encoding cannot hold.
+      connection.closeAfterError("Cannot encode the response to " + header.apiKey(), e);
+    }
+    completeRequest();
+  }
+
+  /** Completes the request; called directly only if the protocol defines no response for it. */
+  public void completeRequest() {
+    InvariantViolation.check(!isComplete, "A Kafka request was answered twice");
+    isComplete = true;
+    connection.processRequests();
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  @Nullable ByteBuffer getResponse() {
+    return response;
+  }
+}

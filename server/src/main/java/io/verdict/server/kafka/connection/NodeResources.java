@@ -1,0 +1,62 @@
+package io.verdict.server.kafka.connection;
+
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.server.kafka.common.MemoryBudget;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The limits, buffers and loops that all of a node's connections share. It is thread-safe. */
+public final class NodeResources {
+  /** Holds partial frames, and requests until they are answered. */
+  public final MemoryBudget requestBudget;
+
+  /** Holds records that were read for a fetch, and responses until they are sent. */
+  public final MemoryBudget responseBudget;
+
+  private final AtomicReferenceArray<@Nullable KafkaLoop> loops;
+  private final AtomicInteger startedLoopCount = new AtomicInteger();
+  private volatile boolean isEndTxnRetryRequired = true;
+  private volatile int maxTransactionTimeoutMillis = Limits.MAX_TRANSACTION_TIMEOUT_MILLIS;
+
+  /** Takes the limit on buffered requests, and separately on buffered responses. */
+  public NodeResources(int loopCount, long bufferBytes) {
+    loops = new AtomicReferenceArray<>(loopCount);
+    requestBudget = new MemoryBudget(bufferBytes, null);
+    responseBudget = new MemoryBudget(bufferBytes, null);
+  }
+
+  public void addLoop(KafkaLoop loop) {
+    loops.set(loop.getContext().loopIndex(), loop);
+    startedLoopCount.incrementAndGet();
+  }
+
+  public KafkaLoop getLoop(int loopIndex) {
+    return Objects.requireNonNull(loops.get(loopIndex));
+  }
+
+  public boolean hasAllLoops() {
+    return startedLoopCount.get() == loops.length();
+  }
+
+  /**
+   * False saves a round trip and the client's {@code retry.backoff.ms} per transaction. It is safe
+   * only if every producer flushes before it commits or aborts; see journal/kafka-protocol.md.
+   */
+  public void setEndTxnRetryRequired(boolean isRequired) {
+    isEndTxnRetryRequired = isRequired;
+  }
+
+  public boolean isEndTxnRetryRequired() {
+    return isEndTxnRetryRequired;
+  }
+
+  public void setMaxTransactionTimeoutMillis(int timeoutMillis) {
+    maxTransactionTimeoutMillis = timeoutMillis;
+  }
+
+  public int getMaxTransactionTimeoutMillis() {
+    return maxTransactionTimeoutMillis;
+  }
+}

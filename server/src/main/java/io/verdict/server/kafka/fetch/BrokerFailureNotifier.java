@@ -1,0 +1,61 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.server.runtime.LoopContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Makes consumers refresh their metadata when a broker fails or is demoted. If it is paused or cut
+ * off, their fetch from it gets no error, and they would find the new leaders only after its
+ * request timeout.
+ */
+final class BrokerFailureNotifier implements ClusterView.Listener {
+  /** Lets the appointments of the new leaders reach every broker first. */
+  private static final long NOTIFICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final LoopContext context;
+  private final Set<FetchSession> sessions = new LinkedHashSet<>();
+  private Set<Integer> liveBrokerIds = Set.of();
+  private Set<Integer> servingBrokerIds = Set.of();
+
+  BrokerFailureNotifier(LoopContext context) {
+    this.context = context;
+    context.cluster().addListener(this);
+  }
+
+  void addSession(FetchSession session) {
+    sessions.add(session);
+  }
+
+  void removeSession(FetchSession session) {
+    sessions.remove(session);
+  }
+
+  @Override
+  public void onMetadataChange(int[] changedGroupIds) {
+    ClusterMetadata metadata = context.cluster().getMetadata();
+    Set<Integer> previousLiveIds = liveBrokerIds;
+    Set<Integer> previousServingIds = servingBrokerIds;
+    liveBrokerIds =
+        metadata.getBrokers().stream()
+            .filter(BrokerMetadata::alive)
+            .map(BrokerMetadata::nodeId)
+            .collect(Collectors.toSet());
+    servingBrokerIds =
+        liveBrokerIds.stream().filter(metadata::isInService).collect(Collectors.toSet());
+    if (!liveBrokerIds.containsAll(previousLiveIds)
+        || (changedGroupIds.length > 0 && !servingBrokerIds.containsAll(previousServingIds))) {
+      context
+          .loop()
+          .schedule(
+              NOTIFICATION_DELAY_NANOS,
+              () -> List.copyOf(sessions).forEach(FetchSession::requestMetadataRefresh));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.server.kafka.connection.KafkaLoop;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/** The partition watchers of a node's event loops. It is thread-safe. */
+public final class FetchNode {
+  private final AtomicReferenceArray<@Nullable PartitionWatcher> watchers;
+
+  public FetchNode(int loopCount) {
+    watchers = new AtomicReferenceArray<>(loopCount);
+  }
+
+  /** Creates the handlers of one event loop; called on that loop. */
+  public void startLoop(KafkaLoop loop) {
+    watchers.set(loop.getContext().loopIndex(), new PartitionWatcher(loop));
+    loop.registerHandler(ApiKeys.FETCH, 4, 18, new FetchHandler(loop, this));
+    loop.registerHandler(ApiKeys.LIST_OFFSETS, 1, 6, new ListOffsetsHandler(loop));
+    loop.registerHandler(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, new OffsetForLeaderEpochHandler(loop));
+  }
+
+  PartitionWatcher getWatcher(KafkaLoop loop) {
+    return Objects.requireNonNull(watchers.get(loop.getContext().loopIndex()));
+  }
+}

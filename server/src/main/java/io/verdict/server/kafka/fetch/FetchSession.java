@@ -1,0 +1,465 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.security.Operation;
+import io.verdict.server.kafka.common.MemoryBudget;
+import io.verdict.server.kafka.connection.ConnectionAttachment;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.connection.RequestReader;
+import io.verdict.server.kafka.fetch.PartitionWatch.Update;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one connection fetches. Their loops push new records here, so a fetch asks no
+ * other loop and visits only the partitions that changed. A watch is restarted only if the client
+ * does not continue where the last response ended. Clients that send no session id use the same
+ * state, and get every partition in each response.
+ */
+final class FetchSession implements ConnectionAttachment {
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+  private static final int MAX_RESPONSE_BYTES = 8 << 20;
+  private static final int MAX_WAIT_MILLIS = 300_000;
+
+  /** An error is reported at once, and then at this interval while it lasts. */
+  private static final int ERROR_WAIT_MILLIS = 100;
+
+  /** No event reports free memory or a repaired segment, so suspended watches are retried. */
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A session without a fetch for this long gives up its watches and buffered records. */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final KafkaLoop loop;
+  private final FetchNode node;
+  private final BrokerFailureNotifier failureNotifier;
+  private final Runnable closeIfUnwritable;
+  private final EventLoop.Timer idleTimer;
+
+  /** One per loop, so that a lagging consumer's partitions on one loop cannot starve the others. */
+  private final List<MemoryBudget> budgets = new ArrayList<>();
+
+  private final Map<PartitionKey, SessionPartition> partitions = new LinkedHashMap<>();
+
+  /** The partitions that the next response should contain, in the order they became ready. */
+  private final Set<SessionPartition> readyPartitions = new LinkedHashSet<>();
+
+  /** The partitions whose watch the next fetch may have to restart. */
+  private final Set<SessionPartition> unverifiedPartitions = new LinkedHashSet<>();
+
+  private final Set<SessionPartition> suspendedPartitions = new LinkedHashSet<>();
+
+  private int sessionId = FetchMetadata.INVALID_SESSION_ID;
+  private int nextEpoch;
+  private boolean usesTopicIds;
+  private long responseCount;
+  private long accessChangeCount;
+  private long bufferedBytes;
+  private int startingCount;
+  private boolean hasNewError;
+  private boolean hasRecentFetch;
+  private boolean isIdle;
+  private boolean isCompletionScheduled;
+  private boolean isRetryScheduled;
+  private @Nullable PendingFetch fetch;
+
+  private static final class PendingFetch {
+    final KafkaRequest request;
+    final int minBytes;
+    final int maxBytes;
+    final boolean isFull;
+    boolean isExpired;
+    EventLoop.@Nullable Timer timer;
+
+    PendingFetch(KafkaRequest request, FetchRequestData data, boolean isFull) {
+      this.request = request;
+      this.maxBytes = Math.max(1, Math.min(data.maxBytes(), MAX_RESPONSE_BYTES));
+      this.minBytes = Math.min(data.minBytes(), maxBytes);
+      this.isFull = isFull;
+      this.isExpired = data.maxWaitMs() <= 0;
+    }
+  }
+
+  /** {@code closeIfUnwritable} closes the connection if its client has not read a response. */
+  FetchSession(
+      KafkaLoop loop,
+      FetchNode node,
+      BrokerFailureNotifier failureNotifier,
+      Runnable closeIfUnwritable) {
+    this.loop = loop;
+    this.node = node;
+    this.failureNotifier = failureNotifier;
+    this.closeIfUnwritable = closeIfUnwritable;
+    int loopCount = loop.getContext().loopCount();
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      budgets.add(
+          MemoryBudget.createFairShare(MAX_BUFFERED_BYTES / loopCount, loop.node.responseBudget));
+    }
+    idleTimer = loop.getEventLoop().scheduleRepeating(IDLE_NANOS, this::stopIfIdle);
+    failureNotifier.addSession(this);
+  }
+
+  /** Checks that an incremental fetch continues the session. After an error, a full one follows. */
+  Errors advanceEpoch(int requestedId, int epoch, boolean hasTopicIds) {
+    if (sessionId == FetchMetadata.INVALID_SESSION_ID || requestedId != sessionId) {
+      return Errors.FETCH_SESSION_ID_NOT_FOUND;
+    }
+    if (epoch != nextEpoch) {
+      return Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+    if (hasTopicIds != usesTopicIds) {
+      // The client would discard the records of every partition that it named in the other way.
+      return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
+    }
+    nextEpoch = FetchMetadata.nextEpoch(epoch);
+    return Errors.NONE;
+  }
+
+  /** Starts over for a full fetch, which names all its partitions in {@code keys}. */
+  void resetSession(int newSessionId, boolean hasTopicIds, Set<PartitionKey> keys) {
+    sessionId = newSessionId;
+    usesTopicIds = hasTopicIds;
+    nextEpoch = FetchMetadata.nextEpoch(FetchMetadata.INITIAL_EPOCH);
+    if (keys.size() < partitions.size()) {
+      partitions.keySet().stream()
+          .filter(key -> !keys.contains(key))
+          .toList()
+          .forEach(this::removePartition);
+    }
+  }
+
+  void updatePartition(PartitionKey key, FetchPartition parameters) {
+    SessionPartition partition = partitions.computeIfAbsent(key, SessionPartition::new);
+    int maxBytes = Math.max(1, Math.min(parameters.partitionMaxBytes(), MAX_RESPONSE_BYTES));
+    if (maxBytes != partition.maxBytes
+        || parameters.currentLeaderEpoch() != partition.expectedLeaderEpoch) {
+      stopWatch(partition);
+    }
+    partition.fetchOffset = parameters.fetchOffset();
+    partition.expectedLeaderEpoch = parameters.currentLeaderEpoch();
+    partition.maxBytes = maxBytes;
+    unverifiedPartitions.add(partition);
+    if (partitions.size() > RequestReader.MAX_ELEMENT_COUNT) {
+      throw new InvalidRequestException(
+          "The fetch session exceeds " + RequestReader.MAX_ELEMENT_COUNT + " partitions");
+    }
+  }
+
+  void removePartition(PartitionKey key) {
+    SessionPartition partition = partitions.remove(key);
+    if (partition != null) {
+      stopWatch(partition);
+      unverifiedPartitions.remove(partition);
+    }
+  }
+
+  void startFetch(KafkaRequest request, FetchRequestData data, boolean isFull) {
+    PendingFetch started = new PendingFetch(request, data, isFull);
+    fetch = started;
+    int waitMillis = Math.min(data.maxWaitMs(), MAX_WAIT_MILLIS);
+    if (accessChangeCount != loop.getMetadata().getAccess().getChangeCount()) {
+      accessChangeCount = loop.getMetadata().getAccess().getChangeCount();
+      unverifiedPartitions.addAll(partitions.values());
+    }
+    for (SessionPartition partition : unverifiedPartitions) {
+      verifyWatch(partition, request);
+      if (partition.error != Errors.NONE) {
+        readyPartitions.add(partition);
+        waitMillis = Math.min(waitMillis, ERROR_WAIT_MILLIS);
+      }
+    }
+    unverifiedPartitions.clear();
+    isIdle = false;
+    resumeWatches();
+    completeFetchIfReady();
+    if (fetch == started && !started.isExpired) {
+      started.timer =
+          loop.getEventLoop().schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), this::endWait);
+    }
+  }
+
+  @Override
+  public void onRequestQueued() {
+    endWait();
+  }
+
+  /** Answers the pending fetch, if there is one, without waiting for more records. */
+  private void endWait() {
+    if (fetch != null) {
+      fetch.isExpired = true;
+      completeFetchIfReady();
+    }
+  }
+
+  /** Reports a retriable error once per topic, the only way to make a client ask for metadata. */
+  void requestMetadataRefresh() {
+    Set<PartitionKey> topics = new HashSet<>();
+    for (SessionPartition partition : partitions.values()) {
+      if (partition.watch != null && hasMovedAway(partition.groupId)) {
+        stopWatch(partition);
+        recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+        readyPartitions.add(partition);
+      } else if (topics.add(partition.key.getTopicKey())) {
+        partition.needsMetadataRefresh = true;
+        readyPartitions.add(partition);
+        hasNewError = true;
+      }
+    }
+    completeFetchIfReady();
+  }
+
+  @Override
+  public void close() {
+    failureNotifier.removeSession(this);
+    idleTimer.cancel();
+    partitions.values().forEach(this::stopWatch);
+    PendingFetch abandoned = takeFetch();
+    if (abandoned != null) {
+      abandoned.request.completeRequest();
+    }
+  }
+
+  private void verifyWatch(SessionPartition partition, KafkaRequest request) {
+    boolean isAllowed = partition.key.isAllowed(request, Operation.READ, loop.getMetadata());
+    int groupId = isAllowed ? partition.key.findGroupId(loop.getMetadata()) : PartitionKey.NO_GROUP;
+    if (partition.watch != null
+        && groupId == partition.groupId
+        && partition.fetchOffset == partition.bufferOffset) {
+      return;
+    }
+    stopWatch(partition);
+    partition.groupId = groupId;
+    partition.bufferOffset = partition.fetchOffset;
+    if (groupId == PartitionKey.NO_GROUP) {
+      recordError(
+          partition,
+          isAllowed
+              ? partition.key.getUnknownError(loop.getMetadata())
+              : Errors.TOPIC_AUTHORIZATION_FAILED);
+      return;
+    }
+    if (hasMovedAway(groupId)) {
+      recordError(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+      return;
+    }
+    int loopIndex = loop.getLoopIndex(groupId);
+    PartitionWatch watch =
+        new PartitionWatch(
+            groupId,
+            partition.fetchOffset,
+            partition.expectedLeaderEpoch,
+            loop.getContext().loopIndex(),
+            // Otherwise a slow client would get only the cached partitions, in every response.
+            /* awaitsFirstRead= */ isIdle,
+            new MemoryBudget(partition.maxBytes, budgets.get(loopIndex)),
+            (source, update) -> receiveUpdate(partition, source, update));
+    partition.watch = watch;
+    partition.error = Errors.NONE;
+    partition.isStarting = true;
+    startingCount++;
+    readyPartitions.add(partition);
+    loop.postTask(loopIndex, owner -> node.getWatcher(owner).startWatch(watch));
+  }
+
+  /** On a demoted broker the partition's own loop may be stalled, and would never report this. */
+  private boolean hasMovedAway(int groupId) {
+    int ownId = loop.getContext().identity().nodeId();
+    return !loop.getMetadata().isInService(ownId)
+        && loop.getContext().cluster().getLeaderId(groupId) != ownId;
+  }
+
+  private void recordError(SessionPartition partition, Errors error) {
+    hasNewError |= partition.error == Errors.NONE;
+    partition.recordState(Update.createError(error));
+  }
+
+  private void stopWatch(SessionPartition partition) {
+    readyPartitions.remove(partition);
+    PartitionWatch watch = partition.watch;
+    if (watch == null) {
+      return;
+    }
+    partition.watch = null;
+    clearStarting(partition);
+    suspendedPartitions.remove(partition);
+    for (ByteBuffer batch : partition.bufferedBatches) {
+      watch.budget.releaseBytes(batch.remaining());
+      bufferedBytes -= batch.remaining();
+    }
+    partition.bufferedBatches.clear();
+    loop.postTask(
+        loop.getLoopIndex(watch.groupId), owner -> node.getWatcher(owner).cancelWatch(watch));
+  }
+
+  private void clearStarting(SessionPartition partition) {
+    if (partition.isStarting) {
+      partition.isStarting = false;
+      startingCount--;
+    }
+  }
+
+  private void resumeWatches() {
+    for (SessionPartition partition : suspendedPartitions) {
+      PartitionWatch watch = Objects.requireNonNull(partition.watch);
+      loop.postTask(
+          loop.getLoopIndex(watch.groupId), owner -> node.getWatcher(owner).resumeWatch(watch));
+    }
+    suspendedPartitions.clear();
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.getEventLoop()
+          .schedule(
+              RETRY_NANOS,
+              () -> {
+                isRetryScheduled = false;
+                if (fetch != null) {
+                  resumeWatches();
+                }
+              });
+    }
+  }
+
+  private void receiveUpdate(SessionPartition partition, PartitionWatch source, Update update) {
+    if (source != partition.watch) {
+      source.budget.releaseBytes(update.sizeBytes());
+      return;
+    }
+    clearStarting(partition);
+    partition.recordState(update);
+    readyPartitions.add(partition);
+    hasNewError |= update.error() != Errors.NONE;
+    partition.bufferedBatches.addAll(update.batches());
+    bufferedBytes += update.sizeBytes();
+    if (update.isSuspended()) {
+      suspendedPartitions.add(partition);
+      scheduleRetry();
+    }
+    if (fetch != null && !isCompletionScheduled) {
+      isCompletionScheduled = true;
+      loop.getEventLoop()
+          .runBeforeFlush(
+              () -> {
+                isCompletionScheduled = false;
+                completeFetchIfReady();
+              });
+    }
+  }
+
+  private void completeFetchIfReady() {
+    PendingFetch pending = fetch;
+    if (pending == null || startingCount > 0) {
+      return;
+    }
+    boolean isBufferFull = bufferedBytes > 0 && !suspendedPartitions.isEmpty();
+    if (pending.isExpired || hasNewError || isBufferFull || bufferedBytes >= pending.minBytes) {
+      takeFetch();
+      pending.request.sendResponse(createResponse(pending));
+    }
+  }
+
+  private @Nullable PendingFetch takeFetch() {
+    PendingFetch pending = fetch;
+    fetch = null;
+    hasRecentFetch = true;
+    if (pending != null && pending.timer != null) {
+      pending.timer.cancel();
+    }
+    return pending;
+  }
+
+  private FetchResponseData createResponse(PendingFetch pending) {
+    FetchResponseBuilder response =
+        new FetchResponseBuilder(loop.getMetadata(), pending.request.getVersion(), sessionId);
+    if (pending.isFull) {
+      readyPartitions.addAll(partitions.values());
+    }
+    List<SessionPartition> candidates = new ArrayList<>(readyPartitions);
+    List<SessionPartition> partlySent = new ArrayList<>();
+    readyPartitions.clear();
+    hasNewError = false;
+    responseCount++;
+    int sizeBytes = 0;
+    for (SessionPartition partition : candidates) {
+      if (partition.needsMetadataRefresh) {
+        partition.needsMetadataRefresh = false;
+        response.addPartition(partition, MemoryRecords.EMPTY, Errors.NOT_LEADER_OR_FOLLOWER);
+        unverifiedPartitions.add(partition);
+        readyPartitions.add(partition);
+        continue;
+      }
+      // Buffered records are committed, so they are sent before a later error.
+      Errors error = partition.bufferedBatches.isEmpty() ? partition.error : Errors.NONE;
+      MemoryRecords records = partition.takeRecords(pending.maxBytes - sizeBytes, sizeBytes == 0);
+      boolean hasRecords = records.sizeInBytes() > 0;
+      boolean isDelayed = !hasRecords && !partition.bufferedBatches.isEmpty();
+      sizeBytes += records.sizeInBytes();
+      hasNewError |= error != partition.error;
+      if (!isDelayed || pending.isFull) {
+        response.addPartition(partition, records, error);
+      }
+      if (hasRecords) {
+        partition.lastResponseNumber = responseCount;
+      }
+      if (hasRecords || partition.error != Errors.NONE) {
+        unverifiedPartitions.add(partition);
+      }
+      // A partition that was served goes behind those that were not, in both queues.
+      if (isDelayed) {
+        readyPartitions.add(partition);
+      } else if (!partition.bufferedBatches.isEmpty()) {
+        partlySent.add(partition);
+      }
+      if (hasRecords && suspendedPartitions.remove(partition)) {
+        suspendedPartitions.add(partition);
+      }
+    }
+    readyPartitions.addAll(partlySent);
+    bufferedBytes -= sizeBytes;
+    if (sizeBytes > 0) {
+      // The next records are read while the client processes these.
+      resumeWatches();
+    }
+    return response.getResponse();
+  }
+
+  private void stopIfIdle() {
+    if (fetch == null && !hasRecentFetch) {
+      if (!isIdle) {
+        isIdle = true;
+        partitions.values().forEach(this::stopWatch);
+        // The watches that restart first get the memory, so the least recently served go first.
+        unverifiedPartitions.clear();
+        partitions.values().stream()
+            .sorted(Comparator.comparingLong(partition -> partition.lastResponseNumber))
+            .forEachOrdered(unverifiedPartitions::add);
+      }
+      if (loop.node.responseBudget.isNearlyExhausted()) {
+        // Unread responses would keep their memory from the other consumers for minutes.
+        closeIfUnwritable.run();
+      }
+    }
+    hasRecentFetch = false;
+  }
+}

@@ -1,0 +1,152 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.PartitionReader;
+import io.verdict.server.broker.ReadResult;
+import io.verdict.server.kafka.common.Leadership;
+import io.verdict.server.kafka.common.PendingResponse;
+import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.PartitionKey;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds offsets of committed records. With read_uncommitted, the latest offset is the log end:
+ * Kafka Streams and Connect read up to it, so that they miss no committed record behind an open
+ * transaction.
+ */
+final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
+  private static final int FIRST_VERSION_WITH_EPOCH = 4;
+  private static final int FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 5;
+
+  private final KafkaLoop loop;
+
+  private record Result(Errors error, long offset, long timestamp, int leaderEpoch) {
+    Result(Errors error) {
+      this(error, -1, -1, Leadership.NO_EPOCH);
+    }
+  }
+
+  ListOffsetsHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, ListOffsetsRequestData data) {
+    ListOffsetsResponseData response = new ListOffsetsResponseData();
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    boolean isReadCommitted = data.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
+    Set<PartitionKey> keys = new HashSet<>();
+    for (ListOffsetsTopic topic : data.topics()) {
+      ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+      response.topics().add(topicResponse);
+      for (ListOffsetsPartition query : topic.partitions()) {
+        ListOffsetsPartitionResponse target =
+            new ListOffsetsPartitionResponse().setPartitionIndex(query.partitionIndex());
+        topicResponse.partitions().add(target);
+        PartitionKey key = new PartitionKey(topic.name(), query.partitionIndex());
+        int groupId = key.findGroupId(loop.getMetadata());
+        if (groupId == PartitionKey.NO_GROUP) {
+          target.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        } else if (!keys.add(key)) {
+          target.setErrorCode(Errors.INVALID_REQUEST.code());
+        } else {
+          loop.<Result>callGroupLoop(
+              groupId,
+              (owner, callback) ->
+                  findConfirmedOffset(
+                      owner.getPartition(groupId), query, isReadCommitted, callback),
+              pending.addPart(result -> copyResult(result, target, request.getVersion())));
+        }
+      }
+    }
+    pending.completePart();
+  }
+
+  private static void copyResult(
+      Result result, ListOffsetsPartitionResponse target, short version) {
+    Errors error =
+        result.error() == Errors.OFFSET_NOT_AVAILABLE
+                && version < FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE
+            ? Errors.LEADER_NOT_AVAILABLE
+            : result.error();
+    target.setErrorCode(error.code()).setOffset(result.offset()).setTimestamp(result.timestamp());
+    if (version >= FIRST_VERSION_WITH_EPOCH) {
+      target.setLeaderEpoch(result.leaderEpoch());
+    }
+  }
+
+  /** A leader learns of its successor late, and its end offset would omit committed records. */
+  private static void findConfirmedOffset(
+      @Nullable Partition partition,
+      ListOffsetsPartition query,
+      boolean isReadCommitted,
+      Consumer<Result> callback) {
+    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+    if (partition == null || error != Errors.NONE) {
+      callback.accept(new Result(error));
+      return;
+    }
+    partition
+        .getReplica()
+        .confirmLeadership(
+            isConfirmed ->
+                partition.runAfterDeferredCommits(
+                    isComplete ->
+                        findOffset(
+                            isConfirmed && isComplete ? partition : null,
+                            query,
+                            isReadCommitted,
+                            callback)));
+  }
+
+  private static void findOffset(
+      @Nullable Partition partition,
+      ListOffsetsPartition query,
+      boolean isReadCommitted,
+      Consumer<Result> callback) {
+    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+    long timestamp = query.timestamp();
+    if (partition == null || error != Errors.NONE) {
+      callback.accept(new Result(error));
+    } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+      callback.accept(createResult(partition, partition.getLogStartOffset()));
+    } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP && !isReadCommitted) {
+      callback.accept(createResult(partition, partition.getLogEndOffset()));
+    } else if (!partition.hasResolvedInheritedTransactions()) {
+      // The last stable offset may still be below the one that the previous leader reported.
+      callback.accept(new Result(Errors.OFFSET_NOT_AVAILABLE));
+    } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+      callback.accept(createResult(partition, partition.getLastStableOffset()));
+    } else if (timestamp < 0) {
+      callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
+    } else {
+      partition
+          .getReader()
+          .findOffsetByTimestamp(timestamp, found -> callback.accept(convertResult(found)));
+    }
+  }
+
+  private static Result createResult(Partition partition, long offset) {
+    return new Result(Errors.NONE, offset, -1, Leadership.findEpochOfOffset(partition, offset));
+  }
+
+  private static Result convertResult(PartitionReader.TimestampOffset found) {
+    return found.status() == ReadResult.Status.OK
+        ? new Result(Errors.NONE, found.offset(), found.timestamp(), found.leaderEpoch())
+        : new Result(Errors.OFFSET_NOT_AVAILABLE);
+  }
+}

@@ -1,0 +1,90 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.server.broker.Broker;
+import io.verdict.server.broker.EpochOffset;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.kafka.common.Leadership;
+import io.verdict.server.kafka.common.PendingResponse;
+import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.PartitionKey;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a consumer where a leader epoch ended. The current epoch ends at the log end offset: the
+ * last stable offset can drop at a failover, which the consumer would take for truncation.
+ */
+final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpochRequestData> {
+  private final KafkaLoop loop;
+
+  OffsetForLeaderEpochHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, OffsetForLeaderEpochRequestData data) {
+    OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+    PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    for (OffsetForLeaderTopic topic : data.topics()) {
+      OffsetForLeaderTopicResult topicResult =
+          new OffsetForLeaderTopicResult().setTopic(topic.topic());
+      response.topics().add(topicResult);
+      for (OffsetForLeaderPartition query : topic.partitions()) {
+        int groupId =
+            new PartitionKey(topic.topic(), query.partition()).findGroupId(loop.getMetadata());
+        if (groupId == PartitionKey.NO_GROUP) {
+          topicResult.partitions().add(createResult(query, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        } else {
+          loop.<EpochEndOffset>callGroupLoop(
+              groupId,
+              (owner, callback) -> answerQuery(owner.getBroker(), groupId, query, callback),
+              pending.addPart(topicResult.partitions()::add));
+        }
+      }
+    }
+    pending.completePart();
+  }
+
+  /** Waits for a takeover, because a refused consumer backs off for 100 ms. */
+  private static void answerQuery(
+      @Nullable Broker broker,
+      int groupId,
+      OffsetForLeaderPartition query,
+      Consumer<EpochEndOffset> callback) {
+    if (broker == null) {
+      callback.accept(createResult(query, Errors.NOT_LEADER_OR_FOLLOWER));
+    } else {
+      broker.runAfterTakeover(
+          groupId, () -> callback.accept(findEpochEnd(broker.getPartition(groupId), query)));
+    }
+  }
+
+  private static EpochEndOffset findEpochEnd(
+      @Nullable Partition partition, OffsetForLeaderPartition query) {
+    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+    if (partition == null || error != Errors.NONE || query.leaderEpoch() < 0) {
+      return createResult(query, error);
+    }
+    if (query.leaderEpoch() > partition.getLeaderEpoch()) {
+      // The consumer has read from a later leader, so this one's log end proves nothing.
+      return createResult(query, Errors.UNKNOWN_LEADER_EPOCH);
+    }
+    EpochOffset end = partition.findEpochEnd(query.leaderEpoch());
+    return createResult(query, Errors.NONE)
+        .setLeaderEpoch(end.leaderEpoch())
+        .setEndOffset(end.offset());
+  }
+
+  private static EpochEndOffset createResult(OffsetForLeaderPartition query, Errors error) {
+    return new EpochEndOffset().setPartition(query.partition()).setErrorCode(error.code());
+  }
+}

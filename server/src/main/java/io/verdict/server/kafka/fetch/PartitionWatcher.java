@@ -1,0 +1,231 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.ReadResult;
+import io.verdict.server.kafka.common.Leadership;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.fetch.PartitionWatch.Update;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/** Serves the watches on one event loop's partitions. Its cost follows the changes. */
+final class PartitionWatcher {
+  /** No aborted transactions are listed, so a commit marker changes no client's state. */
+  private static final EndTransactionMarker GAP_MARKER =
+      new EndTransactionMarker(ControlRecordType.COMMIT, 0);
+
+  private static final ThrottledLog READ_FAILURES = new ThrottledLog(PartitionWatcher.class);
+
+  private final KafkaLoop loop;
+  private final Int2ObjectHashMap<Set<PartitionWatch>> watchesByGroup = new Int2ObjectHashMap<>();
+
+  PartitionWatcher(KafkaLoop loop) {
+    this.loop = loop;
+    Broker broker = loop.getBroker();
+    if (broker != null) {
+      broker.addListener(partition -> pollGroup(partition.getGroupId()));
+      loop.getEventLoop()
+          .scheduleRepeating(
+              loop.getContext().cluster().getTiming().getResponseNanos(), this::checkQuorums);
+    }
+    loop.getContext()
+        .cluster()
+        .addListener(
+            new ClusterView.Listener() {
+              @Override
+              public void onMetadataChange(int[] changedGroupIds) {
+                // A refused client is told the new leader at once.
+                Arrays.stream(changedGroupIds).forEach(PartitionWatcher.this::pollGroup);
+              }
+            });
+  }
+
+  void startWatch(PartitionWatch watch) {
+    watchesByGroup.computeIfAbsent(watch.groupId, groupId -> new LinkedHashSet<>()).add(watch);
+    pollWatch(watch);
+  }
+
+  void resumeWatch(PartitionWatch watch) {
+    watch.isBlocked = false;
+    pollWatch(watch);
+  }
+
+  void cancelWatch(PartitionWatch watch) {
+    watch.isCancelled = true;
+    Set<PartitionWatch> watches = watchesByGroup.get(watch.groupId);
+    if (watches != null && watches.remove(watch) && watches.isEmpty()) {
+      watchesByGroup.remove(watch.groupId);
+    }
+  }
+
+  /** No event reports that a leader has lost its quorum, or has regained it. */
+  private void checkQuorums() {
+    for (Set<PartitionWatch> watches : watchesByGroup.values()) {
+      for (PartitionWatch watch : watches) {
+        Errors error =
+            Leadership.checkLeader(loop.getPartition(watch.groupId), watch.expectedLeaderEpoch);
+        if ((error == Errors.NONE) == watch.needsUpdate) {
+          pollWatch(watch);
+        }
+      }
+    }
+  }
+
+  private void pollGroup(int groupId) {
+    Set<PartitionWatch> watches = watchesByGroup.get(groupId);
+    if (watches != null) {
+      watches.forEach(this::pollWatch);
+    }
+  }
+
+  private void pollWatch(PartitionWatch watch) {
+    if (watch.isCancelled) {
+      return;
+    }
+    Partition partition = loop.getPartition(watch.groupId);
+    Errors error = Leadership.checkLeader(partition, watch.expectedLeaderEpoch);
+    if (partition == null || error != Errors.NONE) {
+      sendUpdate(watch, Update.createError(error));
+    } else if (watch.nextOffset < partition.getLogStartOffset()) {
+      sendUpdate(watch, Update.createError(Errors.OFFSET_OUT_OF_RANGE));
+    } else if (watch.nextOffset > partition.getLogEndOffset()) {
+      confirmOutOfRange(watch, partition);
+    } else {
+      while (!watch.isBlocked && watch.nextOffset < partition.getLastStableOffset()) {
+        readRecords(watch, partition);
+      }
+      if (watch.needsUpdate && !(watch.isBlocked && watch.awaitsFirstRead)) {
+        sendRecords(watch, partition, List.of(), 0, /* isSuspended= */ false);
+      }
+    }
+  }
+
+  /** A deposed leader's log is too short, and its error would reset the consumer's position. */
+  private void confirmOutOfRange(PartitionWatch watch, Partition partition) {
+    if (watch.isBlocked) {
+      return;
+    }
+    watch.isBlocked = true;
+    partition
+        .getReplica()
+        .confirmLeadership(
+            isConfirmed -> {
+              watch.isBlocked = !isConfirmed;
+              if (!isConfirmed) {
+                sendUpdate(watch, Update.createSuspension(Errors.NOT_LEADER_OR_FOLLOWER));
+              } else if (watch.nextOffset > partition.getLogEndOffset()) {
+                sendUpdate(watch, Update.createError(Errors.OFFSET_OUT_OF_RANGE));
+              } else {
+                pollWatch(watch);
+              }
+            });
+  }
+
+  private void readRecords(PartitionWatch watch, Partition partition) {
+    int maxBytes = (int) Math.max(0, watch.budget.getAvailableBytes());
+    if (maxBytes == 0) {
+      suspendWatch(watch, partition);
+      return;
+    }
+    ReadResult cached = partition.getReader().readCachedBatches(watch.nextOffset, maxBytes);
+    if (cached != null) {
+      completeRead(watch, partition, cached);
+      return;
+    }
+    watch.isBlocked = true;
+    watch.budget.reserveBytes(maxBytes);
+    partition
+        .getReader()
+        .readBatches(
+            watch.nextOffset,
+            maxBytes,
+            result -> {
+              watch.budget.releaseBytes(maxBytes);
+              watch.isBlocked = false;
+              if (!watch.isCancelled) {
+                completeRead(watch, partition, result);
+                pollWatch(watch);
+              }
+            });
+  }
+
+  private void completeRead(PartitionWatch watch, Partition partition, ReadResult result) {
+    if (result.status() != ReadResult.Status.OK) {
+      if (result.status() == ReadResult.Status.UNAVAILABLE && !partition.isDeleted()) {
+        READ_FAILURES.logEvent(
+            () ->
+                "Cannot read records for a consumer; retrying: groupId=%d, offset=%d"
+                    .formatted(watch.groupId, watch.nextOffset));
+      }
+      suspendWatch(watch, partition);
+      return;
+    }
+    List<ByteBuffer> batches = result.batches();
+    int sizeBytes = result.sizeBytes();
+    if (batches.isEmpty() || getEndOffset(batches.get(batches.size() - 1)) < result.nextOffset()) {
+      ByteBuffer marker = createGapMarker(partition, result.nextOffset() - 1);
+      batches = new ArrayList<>(batches);
+      batches.add(marker);
+      sizeBytes += marker.remaining();
+    }
+    watch.nextOffset = result.nextOffset();
+    watch.budget.reserveBytes(sizeBytes);
+    sendRecords(watch, partition, batches, sizeBytes, /* isSuspended= */ false);
+  }
+
+  static long getEndOffset(ByteBuffer batch) {
+    return batch.getLong(batch.position())
+        + batch.getInt(batch.position() + DefaultRecordBatch.LAST_OFFSET_DELTA_OFFSET)
+        + 1;
+  }
+
+  /**
+   * Returns a control batch that moves a consumer past aborted records. An empty data batch would
+   * be smaller, but kafkajs takes its position only from records.
+   */
+  private static ByteBuffer createGapMarker(Partition partition, long offset) {
+    int leaderEpoch = Leadership.findEpochOfOffset(partition, offset);
+    return MemoryRecords.withEndTransactionMarker(offset, 0, leaderEpoch, 0, (short) 0, GAP_MARKER)
+        .buffer();
+  }
+
+  private void suspendWatch(PartitionWatch watch, Partition partition) {
+    watch.isBlocked = true;
+    sendRecords(watch, partition, List.of(), 0, /* isSuspended= */ true);
+  }
+
+  private void sendRecords(
+      PartitionWatch watch,
+      Partition partition,
+      List<ByteBuffer> batches,
+      int sizeBytes,
+      boolean isSuspended) {
+    sendUpdate(
+        watch,
+        new Update(
+            Errors.NONE,
+            partition.getLogStartOffset(),
+            partition.getLastStableOffset(),
+            batches,
+            sizeBytes,
+            isSuspended));
+  }
+
+  private void sendUpdate(PartitionWatch watch, Update update) {
+    watch.needsUpdate = update.error() != Errors.NONE;
+    loop.postTask(watch.sessionLoopIndex, session -> watch.listener.accept(watch, update));
+  }
+}

@@ -1,0 +1,81 @@
+package io.verdict.server.kafka.fetch;
+
+import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.fetch.PartitionWatch.Update;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a fetch session. It is confined to the session's event loop. */
+final class SessionPartition {
+  final PartitionKey key;
+
+  /** The batches that have not been sent. */
+  final ArrayDeque<ByteBuffer> bufferedBatches = new ArrayDeque<>(2);
+
+  // The client's latest parameters.
+  long fetchOffset;
+  int expectedLeaderEpoch;
+  int maxBytes;
+
+  int groupId = PartitionKey.NO_GROUP;
+  @Nullable PartitionWatch watch;
+
+  /** The fetch offset at which the buffered batches continue. */
+  long bufferOffset;
+
+  /** Whether the current watch has yet to send its first update. */
+  boolean isStarting;
+
+  boolean needsMetadataRefresh;
+
+  /** The number of the last response that contained its records. */
+  long lastResponseNumber;
+
+  // The partition's latest state.
+  Errors error = Errors.NONE;
+  long logStartOffset = -1;
+  long lastStableOffset = -1;
+
+  SessionPartition(PartitionKey key) {
+    this.key = key;
+  }
+
+  void recordState(Update update) {
+    error = update.error();
+    if (error == Errors.NONE) {
+      logStartOffset = update.logStartOffset();
+      lastStableOffset = update.lastStableOffset();
+    }
+  }
+
+  /**
+   * Removes buffered records up to the partition's limit and {@code availableBytes}.
+   *
+   * @param mustProgress whether the first batch may exceed both limits
+   */
+  MemoryRecords takeRecords(int availableBytes, boolean mustProgress) {
+    int limitBytes = Math.min(availableBytes, maxBytes);
+    int sizeBytes = 0;
+    for (ByteBuffer batch : bufferedBatches) {
+      if (sizeBytes + batch.remaining() > limitBytes && !(mustProgress && sizeBytes == 0)) {
+        break;
+      }
+      sizeBytes += batch.remaining();
+    }
+    if (sizeBytes == 0) {
+      return MemoryRecords.EMPTY;
+    }
+    ByteBuffer records = ByteBuffer.allocate(sizeBytes);
+    while (records.hasRemaining()) {
+      ByteBuffer batch = bufferedBatches.removeFirst();
+      records.put(batch.duplicate());
+      bufferOffset = PartitionWatcher.getEndOffset(batch);
+    }
+    Objects.requireNonNull(watch).budget.releaseBytes(sizeBytes);
+    return MemoryRecords.readableRecords(records.flip());
+  }
+}

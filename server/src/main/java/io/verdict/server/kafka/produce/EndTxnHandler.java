@@ -1,0 +1,182 @@
+package io.verdict.server.kafka.produce;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.transaction.KafkaProducerId;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits or aborts a Kafka producer's transaction with one state-log record. The response depends
+ * only on the log, so a retry on any broker, even after fencing, gets the logged outcome.
+ *
+ * <p>The Java client's first EndTxn can overtake records that it has not sent yet, which would then
+ * become part of its next transaction. It sends them before any retry, so the first EndTxn gets a
+ * retriable error. See journal/kafka-protocol.md.
+ *
+ * <p>Version 4 belongs to protocol V1, whose clients cannot write. It comes from a process that
+ * ends another one's transaction, as Flink does at recovery, and so has no records to overtake.
+ */
+final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
+  private static final int FIRST_TRANSACTION_V2_VERSION = 5;
+
+  /** Kafka's epoch has 15 bits, so the transaction with this one is followed by a new epoch. */
+  private static final short LAST_KAFKA_EPOCH = Short.MAX_VALUE - 1;
+
+  /** Limits the retry rate of a producer with a small {@code retry.backoff.ms}. */
+  private static final long UNAVAILABLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final KafkaLoop loop;
+
+  EndTxnHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, EndTxnRequestData data) {
+    Broker broker = loop.getBroker();
+    int shardCount = loop.shards.getShardCount();
+    TransactionId id =
+        KafkaProducerId.decodeId(data.producerId())
+            .toTransactionId(data.producerEpoch(), shardCount);
+    if (broker == null || loop.coordinators.shouldRedirect(loop.getContext().identity().nodeId())) {
+      sendError(request, Errors.NOT_COORDINATOR);
+    } else if (!Limits.isValidKey(data.transactionalId())
+        || id.shard() != Shards.getHomeShard(data.transactionalId(), shardCount)) {
+      sendError(request, Errors.INVALID_PRODUCER_ID_MAPPING);
+    } else if (!isResumed(request)
+        && loop.node.isEndTxnRetryRequired()
+        && !request.getConnection().recordEndTxn(data)) {
+      sendError(request, Errors.CONCURRENT_TRANSACTIONS);
+    } else {
+      broker
+          .getWriteHandler()
+          .checkTransaction(
+              id,
+              request.getConnection().getPrincipal(),
+              error -> decideTransaction(request, data, id, error));
+    }
+  }
+
+  private void decideTransaction(
+      KafkaRequest request, EndTxnRequestData data, TransactionId id, ErrorCode checkResult) {
+    // A fenced epoch can commit nothing more, but this transaction may have committed before.
+    if (checkResult == ErrorCode.NONE || checkResult == ErrorCode.PRODUCER_FENCED) {
+      loop.shards.decideTransaction(
+          id, data.committed(), status -> handleStatus(request, data, status));
+    } else {
+      sendError(request, convertError(checkResult));
+    }
+  }
+
+  private void handleStatus(
+      KafkaRequest request, EndTxnRequestData data, @Nullable TransactionStatus status) {
+    Decision decision = status == null ? null : status.decision();
+    if (decision == null) {
+      sendError(request, convertError(status == null ? ErrorCode.TIMED_OUT : status.error()));
+    } else if (decision.isCommitted() && !data.committed()) {
+      sendError(request, Errors.INVALID_TXN_STATE);
+    } else if (isResumed(request)) {
+      reportOutcome(request, data, decision);
+    } else if (decision.abortReason() == AbortReason.FENCED) {
+      reopenClosedEpoch(request, data);
+    } else if (!decision.isCommitted() && data.committed()) {
+      sendError(request, Errors.TRANSACTION_ABORTABLE);
+    } else if (data.producerEpoch() < LAST_KAFKA_EPOCH) {
+      sendNextEpoch(request, data.producerId(), data.producerEpoch() + 1);
+    } else {
+      rollOverEpoch(request, data);
+    }
+  }
+
+  private static boolean isResumed(KafkaRequest request) {
+    return request.getVersion() < FIRST_TRANSACTION_V2_VERSION;
+  }
+
+  /** The response cannot carry a next epoch, so the client must initialize before it continues. */
+  private void reportOutcome(KafkaRequest request, EndTxnRequestData data, Decision decision) {
+    if (decision.abortReason() == AbortReason.FENCED) {
+      sendError(request, Errors.PRODUCER_FENCED);
+    } else if (decision.isCommitted() != data.committed()) {
+      sendError(request, Errors.INVALID_TXN_STATE);
+    } else {
+      request.sendResponse(new EndTxnResponseData());
+    }
+  }
+
+  /** If no other instance has replaced the producer, its epoch was only closed as idle. */
+  private void reopenClosedEpoch(KafkaRequest request, EndTxnRequestData data) {
+    openSuccessor(
+        request,
+        data,
+        (error, producerId) -> {
+          if (error != Errors.NONE) {
+            sendError(request, error);
+          } else if (data.committed()) {
+            // The client now aborts, which gets the same successor.
+            sendError(request, Errors.TRANSACTION_ABORTABLE);
+          } else {
+            sendNextEpoch(request, producerId, 0);
+          }
+        });
+  }
+
+  private void rollOverEpoch(KafkaRequest request, EndTxnRequestData data) {
+    openSuccessor(
+        request,
+        data,
+        (error, producerId) -> {
+          if (error == Errors.NONE) {
+            sendNextEpoch(request, producerId, 0);
+          } else if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+            sendError(request, error);
+          } else {
+            // This outcome must be reported. The epoch is closed, so the next transaction fails.
+            sendNextEpoch(request, data.producerId(), Short.MAX_VALUE);
+          }
+        });
+  }
+
+  private void openSuccessor(
+      KafkaRequest request, EndTxnRequestData data, BiConsumer<Errors, Long> callback) {
+    KafkaProducerId previous = KafkaProducerId.decodeId(data.producerId());
+    InitProducerIdHandler.openEpoch(
+        loop, request, data.transactionalId(), previous, previous.timeoutSeconds(), callback);
+  }
+
+  private static Errors convertError(ErrorCode error) {
+    return switch (error) {
+      case UNKNOWN_PRODUCER, INVALID_REQUEST -> Errors.INVALID_PRODUCER_ID_MAPPING;
+      case NOT_AUTHORIZED -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+      default -> Errors.COORDINATOR_NOT_AVAILABLE;
+    };
+  }
+
+  private static void sendNextEpoch(KafkaRequest request, long producerId, int kafkaEpoch) {
+    request.sendResponse(
+        new EndTxnResponseData().setProducerId(producerId).setProducerEpoch((short) kafkaEpoch));
+  }
+
+  private void sendError(KafkaRequest request, Errors error) {
+    EndTxnResponseData response =
+        new EndTxnResponseData().setErrorCode(request.encodeTransactionError(error));
+    if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+      loop.getEventLoop().schedule(UNAVAILABLE_DELAY_NANOS, () -> request.sendResponse(response));
+    } else {
+      request.sendResponse(response);
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package io.verdict.server.kafka.produce;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.Broker;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.RecordBatches;
+import io.verdict.server.broker.WriteCallback;
+import io.verdict.server.kafka.common.Leadership;
+import io.verdict.server.kafka.common.PendingResponse;
+import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.metadata.FindCoordinatorHandler;
+import io.verdict.server.kafka.transaction.KafkaProducerId;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the batches of plain, idempotent and transactional producers on a majority. */
+final class ProduceHandler implements ApiHandler<ProduceRequestData> {
+  private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
+  private static final int FIRST_TRANSACTION_V2_VERSION = 12;
+
+  private final KafkaLoop loop;
+
+  private record Result(Errors error, @Nullable String message, long baseOffset, long startOffset) {
+    Result(Errors error, @Nullable String message) {
+      this(error, message, -1, -1);
+    }
+  }
+
+  ProduceHandler(KafkaLoop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void handleRequest(KafkaRequest request, ProduceRequestData data) {
+    ProduceResponseData response = new ProduceResponseData();
+    PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));
+    String principal = request.getConnection().getPrincipal();
+    boolean isJavaClient = request.getConnection().isJavaClient();
+    for (TopicProduceData topic : data.topicData()) {
+      TopicProduceResponse topicResponse =
+          new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
+      response.responses().add(topicResponse);
+      for (PartitionProduceData partition : topic.partitionData()) {
+        PartitionProduceResponse target =
+            new PartitionProduceResponse().setIndex(partition.index());
+        topicResponse.partitionResponses().add(target);
+        PartitionKey key = new PartitionKey(topic.name(), topic.topicId(), partition.index());
+        int groupId = key.findGroupId(loop.getMetadata());
+        Consumer<Result> callback =
+            pending.addPart(result -> copyResult(result, groupId, target, response, request));
+        byte[] batch = copyBatch(partition);
+        Result refusal = findRefusal(request, data, key, groupId, batch);
+        if (refusal != null) {
+          callback.accept(refusal);
+        } else {
+          loop.callGroupLoop(
+              groupId,
+              (owner, reply) -> appendBatch(owner, groupId, batch, principal, isJavaClient, reply),
+              callback);
+        }
+      }
+    }
+    pending.completePart();
+  }
+
+  private static byte[] copyBatch(PartitionProduceData partition) {
+    return partition.records() instanceof MemoryRecords records
+        ? Utils.toArray(records.buffer())
+        : new byte[0];
+  }
+
+  private @Nullable Result findRefusal(
+      KafkaRequest request, ProduceRequestData data, PartitionKey key, int groupId, byte[] batch) {
+    if (data.acks() < -1 || data.acks() > 1) {
+      return new Result(Errors.INVALID_REQUIRED_ACKS, null);
+    }
+    if (data.transactionalId() != null
+        && !request.isAllowed(
+            Operation.WRITE, ResourceType.TRANSACTIONAL_ID, data.transactionalId())) {
+      return new Result(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, null);
+    }
+    if (!key.isAllowed(request, Operation.WRITE, loop.getMetadata())) {
+      return new Result(Errors.TOPIC_AUTHORIZATION_FAILED, null);
+    }
+    if (groupId == PartitionKey.NO_GROUP) {
+      return new Result(key.getUnknownError(loop.getMetadata()), null);
+    }
+    boolean isTransactional = RecordBatches.isTransactional(batch);
+    if (isTransactional && request.getVersion() < FIRST_TRANSACTION_V2_VERSION) {
+      return new Result(Errors.UNSUPPORTED_VERSION, FindCoordinatorHandler.V1_REFUSAL);
+    }
+    if (isTransactional && data.transactionalId() == null) {
+      return new Result(Errors.INVALID_RECORD, "A transactional batch needs a transactional id");
+    }
+    if (isTransactional
+        && !request.isValidTransactionTimeout(
+            KafkaProducerId.decodeId(RecordBatches.getProducerId(batch)).timeoutSeconds())) {
+      return new Result(
+          Errors.INVALID_TRANSACTION_TIMEOUT,
+          "transaction.timeout.ms exceeds the partition leader's transaction.max.timeout.ms");
+    }
+    return null;
+  }
+
+  private static void appendBatch(
+      KafkaLoop owner,
+      int groupId,
+      byte[] batch,
+      String principal,
+      boolean isJavaClient,
+      Consumer<Result> callback) {
+    Broker broker = owner.getBroker();
+    if (broker == null) {
+      callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
+      return;
+    }
+    WriteCallback onWrite =
+        (error, baseOffset) -> {
+          Partition partition = broker.getPartition(groupId);
+          long startOffset = partition == null ? -1 : partition.getLogStartOffset();
+          callback.accept(
+              error == ErrorCode.NONE
+                  ? new Result(Errors.NONE, null, baseOffset, startOffset)
+                  : convertError(owner, groupId, batch, error));
+        };
+    if (!RecordBatches.isTransactional(batch)) {
+      broker
+          .getWriteHandler()
+          .appendKafkaBatch(groupId, batch, /* recoversFromGap= */ isJavaClient, onWrite);
+      return;
+    }
+    KafkaProducerId producer = KafkaProducerId.decodeId(RecordBatches.getProducerId(batch));
+    TransactionId id =
+        producer.toTransactionId(
+            RecordBatches.getProducerEpoch(batch), owner.shards.getShardCount());
+    if (owner.shards.hasQuorum(id.shard())) {
+      broker
+          .getWriteHandler()
+          .appendKafkaTransactionalBatch(
+              groupId, id, producer.getTimeoutMillis(), principal, batch, onWrite);
+    } else if (Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
+        != Errors.NONE) {
+      // This broker may be the isolated one, and only this error makes a client look elsewhere.
+      callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
+    } else {
+      callback.accept(
+          new Result(Errors.TRANSACTION_ABORTABLE, "The transaction state log has no quorum"));
+    }
+  }
+
+  private static Result convertError(KafkaLoop owner, int groupId, byte[] batch, ErrorCode error) {
+    boolean isTransactional = RecordBatches.isTransactional(batch);
+    return switch (error) {
+      case NOT_LEADER, NO_QUORUM -> convertUnavailability(owner, groupId, isTransactional, error);
+      case UNKNOWN_TOPIC -> new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
+      case OVERLOADED -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The partition is overloaded");
+      case DISK_FULL -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The leader's disk is full");
+      case LIMIT_EXCEEDED -> convertExceededLimit(owner.getPartition(groupId), batch);
+      case NOT_AUTHORIZED ->
+          new Result(
+              Errors.TOPIC_AUTHORIZATION_FAILED,
+              "The topic is internal, or another principal opened the producer");
+      case UNKNOWN_PRODUCER -> new Result(Errors.INVALID_PRODUCER_ID_MAPPING, null);
+      // The abort that follows finds out whether the epoch was replaced or only closed as idle.
+      case PRODUCER_FENCED ->
+          isTransactional
+              ? new Result(Errors.TRANSACTION_ABORTABLE, "The producer's epoch is closed")
+              : new Result(Errors.INVALID_PRODUCER_EPOCH, null);
+      case WRITE_REJECTED ->
+          isTransactional
+              ? new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended")
+              : new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
+      case OUT_OF_ORDER_WRITE -> new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
+      case INVALID_REQUEST -> convertInvalidBatch(owner.getPartition(groupId), batch);
+      default -> new Result(Errors.UNKNOWN_SERVER_ERROR, error.name());
+    };
+  }
+
+  /** A client resends a batch after CORRUPT_MESSAGE, which repairs damage in transit. */
+  private static Result convertInvalidBatch(@Nullable Partition partition, byte[] batch) {
+    String defect = RecordBatches.validateBatch(batch);
+    if (defect == null) {
+      defect =
+          partition != null
+                  && partition.isLeader()
+                  && partition.getTopicConfig().isCompacted()
+                  && RecordBatches.hasRecordWithoutKey(batch)
+              ? RecordBatches.MISSING_KEY
+              : "The batch has an invalid producer id, epoch or sequence";
+    }
+    return new Result(
+        defect.equals(RecordBatches.CHECKSUM_MISMATCH)
+            ? Errors.CORRUPT_MESSAGE
+            : Errors.INVALID_RECORD,
+        defect);
+  }
+
+  /** The Java client splits and resends a batch after MESSAGE_TOO_LARGE, without a retry limit. */
+  private static Result convertExceededLimit(@Nullable Partition partition, byte[] batch) {
+    if (partition != null && batch.length > partition.getMaxBatchBytes(/* isNative= */ false)) {
+      return new Result(
+          Errors.MESSAGE_TOO_LARGE,
+          "The batch of %d bytes exceeds max.message.bytes".formatted(batch.length));
+    }
+    return new Result(
+        Errors.POLICY_VIOLATION,
+        "The transaction exceeds %d bytes in this partition, or the partition has too many producers"
+            .formatted(Limits.MAX_TRANSACTION_BYTES));
+  }
+
+  /** A client retries through a failover, but a transaction does not wait for a lost majority. */
+  private static Result convertUnavailability(
+      KafkaLoop owner, int groupId, boolean isTransactional, ErrorCode error) {
+    if (isTransactional
+        && owner.getMetadata().getPartition(groupId) != null
+        && !owner.getContext().cluster().hasQuorum(groupId)) {
+      return new Result(Errors.TRANSACTION_ABORTABLE, "The partition has no quorum");
+    }
+    // Unlike NOT_ENOUGH_REPLICAS, this makes the client look for a successor of an isolated leader.
+    return new Result(
+        Errors.NOT_LEADER_OR_FOLLOWER,
+        error == ErrorCode.NO_QUORUM ? "The leader cannot reach a quorum" : null);
+  }
+
+  private void copyResult(
+      Result result,
+      int groupId,
+      PartitionProduceResponse target,
+      ProduceResponseData response,
+      KafkaRequest request) {
+    target
+        .setErrorCode(request.encodeTransactionError(result.error()))
+        .setErrorMessage(result.message())
+        .setBaseOffset(result.baseOffset())
+        .setLogStartOffset(result.startOffset());
+    Leadership.Hint hint = Leadership.findHint(loop.getMetadata(), groupId, result.error());
+    if (hint == null || request.getVersion() < FIRST_VERSION_WITH_LEADER_HINT) {
+      return;
+    }
+    BrokerMetadata leader = hint.broker();
+    target.currentLeader().setLeaderId(leader.nodeId()).setLeaderEpoch(hint.leaderEpoch());
+    if (response.nodeEndpoints().find(leader.nodeId()) == null) {
+      response
+          .nodeEndpoints()
+          .add(
+              new ProduceResponseData.NodeEndpoint()
+                  .setNodeId(leader.nodeId())
+                  .setHost(leader.address().host())
+                  .setPort(leader.address().port())
+                  .setRack(leader.rack()));
+    }
+  }
+
+  /** With acks=0, closing the connection is the only way to make a client refresh its metadata. */
+  private static void sendResponse(
+      KafkaRequest request, ProduceRequestData data, ProduceResponseData response) {
+    if (data.acks() != 0) {
+      request.sendResponse(response);
+      return;
+    }
+    if (response.responses().stream()
+        .flatMap(topic -> topic.partitionResponses().stream())
+        .anyMatch(partition -> partition.errorCode() != Errors.NONE.code())) {
+      request.getConnection().close();
+    }
+    request.completeRequest();
+  }
+}

@@ -1,0 +1,173 @@
+package io.verdict.server.kafka.transaction;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
+import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.NodeTiming;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Shards;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one event loop's requests to the state log, and resends them until they are answered. Each
+ * callback gets null if no final answer arrives in time; the request may still take effect.
+ */
+public final class ShardClient {
+
+  private static final int MAX_PENDING_REQUESTS = 50_000;
+
+  /** The partitions of a Kafka transaction inquire, because EndTxn does not name them. */
+  private static final int[] NO_PARTICIPANTS = {};
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+
+  /** Keyed by what a response has in common with its request. */
+  private final RequestTable<Object, ArrayDeque<Waiter>> requests;
+
+  private int pendingCount;
+
+  private record RequestKey(Class<?> responseType, long requestId) {}
+
+  private record Waiter(long deadlineNanos, Consumer<@Nullable Message> callback) {}
+
+  public ShardClient(LoopContext context) {
+    this.loop = context.loop();
+    this.cluster = context.cluster();
+    MessageDispatcher dispatcher = context.dispatcher();
+    dispatcher.register(
+        TransactionStatus.class,
+        (connection, status) -> handleResponse(status.transactionId(), status.error(), status));
+    dispatcher.register(
+        OpenProducerResponse.class,
+        (connection, response) ->
+            handleResponse(
+                new RequestKey(OpenProducerResponse.class, response.requestId()),
+                response.error(),
+                response));
+    dispatcher.register(
+        ProducerDescriptions.class,
+        (connection, response) ->
+            handleResponse(
+                new RequestKey(ProducerDescriptions.class, response.requestId()),
+                response.error(),
+                response));
+    requests = RequestTable.createForLeaders(loop, cluster);
+    loop.scheduleRepeating(cluster.getTiming().getRoundTripNanos(), this::expireWaiters);
+  }
+
+  public int getShardCount() {
+    return Objects.requireNonNull(cluster.getDescription()).shardCount();
+  }
+
+  public boolean hasQuorum(int shard) {
+    return cluster.hasQuorum(GroupIds.getShardGroupId(shard));
+  }
+
+  /** Proposes an outcome, and reports the one that the log holds. */
+  public void decideTransaction(
+      TransactionId id, boolean commit, Consumer<@Nullable TransactionStatus> callback) {
+    Message message =
+        commit
+            ? new CommitTransaction(id, NO_PARTICIPANTS, null)
+            : new AbortTransaction(id, NO_PARTICIPANTS, AbortReason.REQUESTED);
+    addRequest(id, id.shard(), message, response -> callback.accept((TransactionStatus) response));
+  }
+
+  /**
+   * Opens a new epoch of {@code transactionalId}.
+   *
+   * @param previous the epoch that must be the latest, or null if the id must have none
+   * @param isOwner whether the client owns {@code previous}; repeating the call on any node then
+   *     returns the same successor
+   */
+  public void openProducer(
+      String transactionalId,
+      @Nullable KafkaProducerId previous,
+      boolean isOwner,
+      String principal,
+      Consumer<@Nullable OpenProducerResponse> callback) {
+    int shard = Shards.getHomeShard(transactionalId, getShardCount());
+    long requestId =
+        previous != null && isOwner ? previous.encodeId() : loop.getRandom().nextLong();
+    addRequest(
+        new RequestKey(OpenProducerResponse.class, requestId),
+        shard,
+        new OpenProducer(
+            requestId,
+            shard,
+            transactionalId,
+            previous == null ? OpenProducer.UNUSED_ID : previous.producerId(),
+            previous == null ? -1 : previous.epoch(),
+            principal),
+        response -> callback.accept((OpenProducerResponse) response));
+  }
+
+  public void describeProducers(
+      int shard,
+      @Nullable String transactionalId,
+      Consumer<@Nullable ProducerDescriptions> callback) {
+    long requestId = loop.getRandom().nextLong();
+    addRequest(
+        new RequestKey(ProducerDescriptions.class, requestId),
+        shard,
+        new DescribeProducers(requestId, shard, transactionalId),
+        response -> callback.accept((ProducerDescriptions) response));
+  }
+
+  private void addRequest(
+      Object key, int shard, Message message, Consumer<@Nullable Message> callback) {
+    if (pendingCount >= MAX_PENDING_REQUESTS || !hasQuorum(shard)) {
+      callback.accept(null);
+      return;
+    }
+    RequestTable.Request<ArrayDeque<Waiter>> earlier = requests.getRequest(key);
+    ArrayDeque<Waiter> waiters = earlier == null ? new ArrayDeque<>(1) : earlier.state;
+    waiters.add(
+        new Waiter(
+            loop.getMonotonicNanos()
+                + new NodeTiming(cluster.getTiming()).getDelegatedRequestTimeoutNanos(),
+            callback));
+    pendingCount++;
+    requests.addRequest(key, GroupIds.getShardGroupId(shard), message, waiters);
+  }
+
+  private void handleResponse(Object key, ErrorCode error, Message response) {
+    RequestTable.Request<ArrayDeque<Waiter>> request = requests.completeRequest(key, error);
+    if (request != null) {
+      pendingCount -= request.state.size();
+      request.state.forEach(waiter -> waiter.callback().accept(response));
+    }
+  }
+
+  private void expireWaiters() {
+    long nowNanos = loop.getMonotonicNanos();
+    List<Waiter> expired = new ArrayList<>(0);
+    for (RequestTable.Request<ArrayDeque<Waiter>> request : requests.getRequests()) {
+      while (!request.state.isEmpty() && request.state.getFirst().deadlineNanos() <= nowNanos) {
+        expired.add(request.state.removeFirst());
+      }
+    }
+    requests.removeRequests(ArrayDeque::isEmpty);
+    pendingCount -= expired.size();
+    expired.forEach(waiter -> waiter.callback().accept(null));
+  }
+}

@@ -1,0 +1,160 @@
+package io.verdict.server.kafka.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every partition of every session makes progress. */
+class FetchSessionTest {
+  private static final int LARGE_VALUE_BYTES = 250_000;
+
+  /** Long enough for the broker to stop the watches of a session without a fetch. */
+  private static final Duration PROCESSING_TIME = Duration.ofSeconds(11);
+
+  private final FetchFixture fixture = new FetchFixture();
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "15000, 1", "35000, 3"})
+  void limitsEachResponseToMaxBytesOrOneBatch(int maxBytes, long expectedBatchCount) {
+    fixture.commitRecords(0, 12, 10_000);
+    fixture.commitRecords(1, 12, 10_000);
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0, 1);
+    consumer.maxBytes = maxBytes;
+
+    for (int fetchCount = 1; fetchCount <= 4; fetchCount++) {
+      consumer.fetchRecords();
+      assertThat(consumer.positions.get(0) + consumer.positions.get(1))
+          .isEqualTo(fetchCount * expectedBatchCount);
+    }
+    assertThat(consumer.positions.values()).containsOnly(2 * expectedBatchCount);
+  }
+
+  @Test
+  void deliversAPartitionThatWasAddedWhileTheSessionChangedToTopicIds() {
+    fixture.commitRecords(0, 1, 10);
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0);
+    consumer.topicId = Uuid.ZERO_UUID;
+    consumer.fetchRecords();
+
+    // The request that forgets partition 0 must use names, so it adds partition 1 by name.
+    consumer.topicId = fixture.getTopicId();
+    consumer.positions.clear();
+    consumer.positions.put(1, 0L);
+    consumer.fetchRecords();
+    fixture.commitRecords(1, 1, 10);
+    consumer.fetchRecords();
+    consumer.fetchRecords();
+
+    assertThat(consumer.positions).containsEntry(1, 1L);
+  }
+
+  @Test
+  void leavesMemoryForAConsumerBesideLaggingOnes() {
+    fixture.commitRecords(0, 8, LARGE_VALUE_BYTES);
+    fixture.evictRecords();
+    fixture.commitRecords(1, 1, 10);
+    fixture.limitResponseMemory(8 << 20);
+    fixture.disk.stallFor(Duration.ofMinutes(1));
+    for (int count = 0; count < 12; count++) {
+      new SimulatedConsumer(fixture, 0).fetchRecords();
+    }
+
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 1);
+    consumer.fetchRecords();
+
+    assertThat(consumer.positions).containsEntry(1, 1L);
+  }
+
+  @Test
+  void completesAWaitingFetchWhenMemoryBecomesFree() {
+    fixture.commitRecords(0, 1, 10);
+    fixture.limitResponseMemory(0);
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0);
+    consumer.maxWaitMillis = 300_000;
+    CompletableFuture<Void> fetch = consumer.startFetch();
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(fetch).isNotDone();
+
+    fixture.limitResponseMemory(1 << 20);
+    fixture.awaitResult(fetch);
+
+    assertThat(consumer.positions).containsEntry(0, 1L);
+  }
+
+  @Test
+  void completesAWaitingFetchThatBlocksAMetadataRequest() {
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0);
+    consumer.maxWaitMillis = 300_000;
+    CompletableFuture<Void> fetch = consumer.startFetch();
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(fetch).isNotDone();
+
+    consumer.requestMetadata();
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(fetch).isCompleted();
+  }
+
+  @Test
+  void closesConnectionsWhoseUnreadResponsesExhaustTheMemory() {
+    fixture.commitRecords(0, 1, LARGE_VALUE_BYTES);
+    fixture.limitResponseMemory(4 * LARGE_VALUE_BYTES);
+    SimulatedConsumer idleConsumer = new SimulatedConsumer(fixture, 0);
+    idleConsumer.fetchRecords();
+    List<SimulatedConsumer> blockedConsumers =
+        Stream.generate(() -> new SimulatedConsumer(fixture, 0)).limit(4).toList();
+    for (SimulatedConsumer blockedConsumer : blockedConsumers) {
+      blockedConsumer.isReading = false;
+      blockedConsumer.fetchRecords();
+    }
+    fixture.simulator.runFor(PROCESSING_TIME);
+
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0);
+    consumer.fetchRecords();
+
+    assertThat(consumer.positions).containsEntry(0, 1L);
+    assertThat(blockedConsumers).allMatch(blockedConsumer -> blockedConsumer.isClosed);
+    assertThat(idleConsumer.isClosed).isFalse();
+  }
+
+  @Test
+  void givesASlowConsumerRecordsFromDiskBesideCachedOnes() {
+    fixture.commitRecords(0, 20, LARGE_VALUE_BYTES);
+    fixture.evictRecords();
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, 0, 1);
+
+    for (int count = 0; count < 3; count++) {
+      fixture.commitRecords(1, 1, 10);
+      consumer.fetchRecords();
+      fixture.simulator.runFor(PROCESSING_TIME);
+    }
+
+    assertThat(consumer.positions.get(0)).isPositive();
+  }
+
+  @Test
+  void rotatesThePartitionsOfASlowConsumer() {
+    int[] indexes = IntStream.range(0, FetchFixture.PARTITION_COUNT).toArray();
+    for (int index : indexes) {
+      fixture.commitRecords(index, 24, LARGE_VALUE_BYTES);
+    }
+    fixture.evictRecords();
+    fixture.limitResponseMemory(2 << 20);
+    SimulatedConsumer consumer = new SimulatedConsumer(fixture, indexes);
+
+    for (int count = 0; count < indexes.length; count++) {
+      consumer.fetchRecords();
+      fixture.simulator.runFor(PROCESSING_TIME);
+    }
+
+    assertThat(consumer.positions.values()).allMatch(offset -> offset > 0);
+  }
+}

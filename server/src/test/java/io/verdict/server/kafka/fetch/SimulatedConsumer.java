@@ -1,0 +1,141 @@
+package io.verdict.server.kafka.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaTransport;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.FetchSessionHandler;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/** One connection of a consumer, whose fetch session is kept by the Java client's own class. */
+final class SimulatedConsumer implements KafkaTransport {
+  private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
+  private static final int PARTITION_MAX_BYTES = 1 << 20;
+
+  /** The next offset of each assigned partition. */
+  final Map<Integer, Long> positions = new TreeMap<>();
+
+  /** Zero while the consumer has no metadata. */
+  Uuid topicId;
+
+  int maxWaitMillis = 500;
+  int maxBytes = Integer.MAX_VALUE;
+  boolean isReading = true;
+  boolean isClosed;
+
+  private final FetchFixture fixture;
+  private final FetchSessionHandler session = new FetchSessionHandler(new LogContext(), 0);
+  private final KafkaConnection connection;
+  private CompletableFuture<ByteBuffer> response = new CompletableFuture<>();
+  private int unreadBytes;
+
+  SimulatedConsumer(FetchFixture fixture, int... partitionIndexes) {
+    this.fixture = fixture;
+    this.topicId = fixture.getTopicId();
+    for (int index : partitionIndexes) {
+      positions.put(index, 0L);
+    }
+    CompletableFuture<KafkaConnection> opened = new CompletableFuture<>();
+    fixture.nodeLoop.execute(() -> opened.complete(fixture.kafkaNode.openConnection(0, this)));
+    connection = fixture.awaitResult(opened);
+  }
+
+  void fetchRecords() {
+    fixture.awaitResult(startFetch());
+  }
+
+  /** The result completes when the positions have advanced past the response's records. */
+  CompletableFuture<Void> startFetch() {
+    FetchSessionHandler.Builder builder = session.newBuilder();
+    positions.forEach(
+        (index, offset) ->
+            builder.add(
+                new TopicPartition(FetchFixture.TOPIC, index),
+                new FetchRequest.PartitionData(
+                    topicId, offset, -1, PARTITION_MAX_BYTES, Optional.empty())));
+    FetchSessionHandler.FetchRequestData data = builder.build();
+    short version =
+        data.canUseTopicIds() ? ApiKeys.FETCH.latestVersion() : LAST_VERSION_WITH_TOPIC_NAMES;
+    RequestHeader header = new RequestHeader(ApiKeys.FETCH, version, "test", 1);
+    ByteBuffer frame =
+        FetchRequest.Builder.forConsumer(version, maxWaitMillis, 1, data.toSend())
+            .setMaxBytes(maxBytes)
+            .metadata(data.metadata())
+            .removed(data.toForget())
+            .replaced(data.toReplace())
+            .build(version)
+            .serializeWithHeader(header);
+    response = new CompletableFuture<>();
+    fixture.nodeLoop.execute(() -> connection.receiveRequest(frame));
+    return response.thenAccept(
+        bytes ->
+            advancePositions(
+                (FetchResponse) AbstractResponse.parseResponse(bytes, header), version));
+  }
+
+  /** Sends a Metadata request, whose response is ignored. */
+  void requestMetadata() {
+    MetadataRequest request = MetadataRequest.Builder.allTopics().build();
+    ByteBuffer frame =
+        request.serializeWithHeader(
+            new RequestHeader(ApiKeys.METADATA, request.version(), "test", 2));
+    fixture.nodeLoop.execute(() -> connection.receiveRequest(frame));
+  }
+
+  private void advancePositions(FetchResponse fetched, short version) {
+    if (!session.handleResponse(fetched, version)) {
+      return;
+    }
+    fetched
+        .responseData(session.sessionTopicNames(), version)
+        .forEach(
+            (partition, data) -> {
+              assertThat(data.errorCode()).isZero();
+              for (var batch : FetchResponse.recordsOrFail(data).batches()) {
+                assertThat(positions.put(partition.partition(), batch.nextOffset()))
+                    .isEqualTo(batch.baseOffset());
+              }
+            });
+  }
+
+  @Override
+  public void sendResponse(ByteBuffer bytes) {
+    if (!isReading) {
+      unreadBytes = bytes.remaining();
+      fixture.kafkaNode.getResources().responseBudget.reserveBytes(unreadBytes);
+    }
+    response.complete(bytes);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return unreadBytes == 0;
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {}
+
+  @Override
+  public void close() {
+    isClosed = true;
+    fixture.kafkaNode.getResources().responseBudget.releaseBytes(unreadBytes);
+  }
+
+  @Override
+  public String getClientHost() {
+    return "127.0.0.1";
+  }
+}
