@@ -2,6 +2,8 @@ package io.verdict.server.raft;
 
 import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
 
+import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.HealthReport;
 import io.verdict.protocol.message.RaftMessage.Resign;
 import io.verdict.protocol.message.RaftMessage.Vote;
 import io.verdict.protocol.message.RaftMessage.VoteResponse;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * a leader recently reject. A follower may therefore start one on weak evidence, such as a closed
  * connection: it succeeds only if a majority has lost the leader too.
  */
-final class Election {
+final class Election implements LeaderSelection {
   private static final Logger LOG = LoggerFactory.getLogger(Election.class);
 
   /**
@@ -123,7 +125,8 @@ final class Election {
     setCampaignDelay(delayNanos + host.getLoop().getRandom().nextLong(delayNanos / 2));
   }
 
-  void onLeaderContact() {
+  @Override
+  public void onLeaderContact() {
     phase = Phase.IDLE;
     reason = "the leader was silent";
     leaderlessTermCount = 0;
@@ -137,7 +140,8 @@ final class Election {
   }
 
   /** Starts failover without waiting for the timeout. */
-  void onLeaderLoss(String lossReason) {
+  @Override
+  public void onLeaderLoss(String lossReason) {
     long nowNanos = host.getNowNanos();
     reason = lossReason;
     leaderLeaseEndNanos = 0;
@@ -159,7 +163,8 @@ final class Election {
     }
   }
 
-  void onTermChange() {
+  @Override
+  public void onTermChange() {
     phase = Phase.IDLE;
     leaderLeaseEndNanos = 0;
     postponementCount = 0;
@@ -170,12 +175,26 @@ final class Election {
     }
   }
 
-  void onLeadershipEnd() {
+  @Override
+  public void onLeadershipEnd() {
     reason = "no successor was elected";
     restartTimeout();
   }
 
-  void handleResign(Resign resign) {
+  @Override
+  public void handleMessage(Connection connection, int senderId, GroupMessage message) {
+    if (message instanceof Vote vote) {
+      handleVote(connection, senderId, vote);
+    } else if (message instanceof VoteResponse response) {
+      handleVoteResponse(connection, response);
+    } else if (message instanceof HealthReport report) {
+      health.handleReport(senderId, report);
+    } else if (message instanceof Resign resign && resign.term() == replica.getTerm()) {
+      handleResign(resign);
+    }
+  }
+
+  private void handleResign(Resign resign) {
     if (resign.successorId() == host.getNodeId() && isEligible()) {
       reason = "the leader handed over";
       requestVotes();
@@ -212,7 +231,8 @@ final class Election {
     }
   }
 
-  void poll(long nowNanos) {
+  @Override
+  public void poll(long nowNanos) {
     if (replica.isClosed() || replica.getLeader() != null) {
       return;
     }
@@ -302,7 +322,7 @@ final class Election {
     log.getStateMachine().onElected();
   }
 
-  void handleVote(Connection connection, int candidateId, Vote request) {
+  private void handleVote(Connection connection, int candidateId, Vote request) {
     int logOrder = log.compareToEnd(request.lastIndex(), request.lastTerm());
     if (request.preVote()) {
       if (host.getNowNanos() < leaderLeaseEndNanos) {
@@ -363,7 +383,7 @@ final class Election {
             host.getStore().getSyncedWalPosition()));
   }
 
-  void handleVoteResponse(Connection connection, VoteResponse response) {
+  private void handleVoteResponse(Connection connection, VoteResponse response) {
     host.recordPosition(connection, response.walPosition());
     boolean current =
         response.preVote()

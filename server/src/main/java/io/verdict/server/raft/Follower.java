@@ -8,7 +8,7 @@ import io.verdict.protocol.net.Connection;
 import java.util.List;
 
 /** A replica's role as the follower of one term's leader. */
-final class Follower {
+final class Follower implements Role {
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -50,12 +50,12 @@ final class Follower {
     long previousIndex = append.previousIndex();
     if (!log.containsEntry(previousIndex, append.previousTerm())) {
       if (append.startsAtBase()) {
-        replica.downloadSnapshot(leaderId);
+        replica.getTransfers().downloadSnapshot(leaderId);
       }
       sendResponse(AppendStatus.MISMATCH, findRetryIndex(previousIndex));
       return;
     }
-    replica.cancelSnapshotDownload();
+    replica.getTransfers().cancelSnapshotDownload();
     boolean busy = log.isBacklogged() || (host.getStore().isDiskFull() && !append.usesReserve());
     List<LogEntry> entries = busy ? List.of() : append.entries();
     log.mergeEntries(previousIndex, entries);

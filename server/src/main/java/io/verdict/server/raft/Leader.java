@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's role as the leader of one term, whether it was elected or appointed. */
-final class Leader {
+final class Leader implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final byte[] EMPTY_PAYLOAD = {};
 

@@ -158,7 +158,7 @@ public final class RaftHost implements ReplicaHost {
    */
   public void deposeLeaders() {
     for (RaftReplica replica : electedReplicas) {
-      getLoop().runBeforeFlush(requireNonNull(replica.getElection())::deposeLeader);
+      getLoop().runBeforeFlush(replica.getElection()::deposeLeader);
     }
   }
 
@@ -166,8 +166,7 @@ public final class RaftHost implements ReplicaHost {
   public List<Impairment> getControllerImpairments() {
     Map<Integer, Impairment> impairments = new TreeMap<>();
     for (RaftReplica replica : electedReplicas) {
-      for (Impairment impairment :
-          requireNonNull(replica.getElection()).getHealth().getImpairments()) {
+      for (Impairment impairment : replica.getElection().getHealth().getImpairments()) {
         impairments.putIfAbsent(impairment.nodeId(), impairment);
       }
     }

@@ -12,17 +12,11 @@ import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.Fence;
 import io.verdict.protocol.message.RaftMessage.FenceResponse;
-import io.verdict.protocol.message.RaftMessage.FetchEntries;
-import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
 import io.verdict.protocol.message.RaftMessage.FetchedEntries;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
-import io.verdict.protocol.message.RaftMessage.HealthReport;
 import io.verdict.protocol.message.RaftMessage.NewerTerm;
 import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
-import io.verdict.protocol.message.RaftMessage.Resign;
-import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.protocol.message.RaftMessage.Vote;
-import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.protocol.net.Connection;
 import java.util.Arrays;
 import java.util.List;
@@ -32,29 +26,21 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One replica: its term, and the role that it has in that term. At most one of {@link Leader},
- * {@link Follower} and {@link Takeover} exists, and each ends with its term.
- */
+/** One replica: its term, and the role that it has in that term. */
 final class RaftReplica implements Replica, GroupLog.Owner {
   private final RaftHost host;
   private final GroupLog storage;
   private final int groupId;
   private final RetentionPin retentionPin;
+  private final LogTransfers transfers;
 
   /** Null only while the state machine, which needs this replica, is being created. */
   private @Nullable ReplicaLog log;
 
-  /** Null for a partition. */
-  private @Nullable Election election;
+  private LeaderSelection selection = LeaderSelection.Appointment.INSTANCE;
+  private Role role = Role.Leaderless.INSTANCE;
 
-  private @Nullable Leader leader;
-  private @Nullable Follower follower;
-  private @Nullable Takeover takeover;
-  private @Nullable SnapshotDownload download;
-  private @Nullable LogExporter exporter;
-  private @Nullable LogRepair repair;
-  private @Nullable BaseIndexRequest baseIndexRequest;
+  /** Null until the metadata names the voters. */
   private int @Nullable [] targetIds;
 
   /** Whether the state machine has been told that this replica leads. */
@@ -68,20 +54,19 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   /** Whether this replica is in the host's poll queue. */
   boolean pollScheduled;
 
-  private record BaseIndexRequest(long id, LongConsumer callback) {}
-
   RaftReplica(RaftHost host, GroupLog storage) {
     this.host = host;
     this.storage = storage;
     groupId = storage.getGroupId();
     retentionPin = new RetentionPin(host, this, storage);
+    transfers = new LogTransfers(host, this, storage);
   }
 
   void open(StateMachine stateMachine) {
     log = new ReplicaLog(host, this, storage, stateMachine, storage.attach(this));
     log.commitEntries(storage.getRecoveredCommitIndex());
     if (!GroupIds.isPartition(groupId)) {
-      election = new Election(host, this);
+      selection = new Election(host, this);
       host.schedulePoll(this);
     }
   }
@@ -89,11 +74,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   void close() {
     closed = true;
     serving = false;
-    if (follower != null) {
+    if (role instanceof Follower follower) {
       follower.getConnection().send(new ReplicaMissing(groupId, getTerm()));
     }
     endRole();
-    cancelSnapshotDownload();
+    transfers.cancelSnapshotDownload();
   }
 
   boolean isClosed() {
@@ -105,12 +90,18 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Nullable Leader getLeader() {
-    return leader;
+    return role instanceof Leader leader ? leader : null;
+  }
+
+  LogTransfers getTransfers() {
+    return transfers;
   }
 
   /** Returns whether commits wait for {@code nodeId} to catch up, as a voter or an appointee. */
   boolean isQuorumWaitingFor(int nodeId) {
-    return leader != null ? leader.isQuorumWaitingFor(nodeId) : follower == null;
+    return role instanceof Leader leader
+        ? leader.isQuorumWaitingFor(nodeId)
+        : !(role instanceof Follower);
   }
 
   RetentionPin getRetentionPin() {
@@ -148,16 +139,20 @@ final class RaftReplica implements Replica, GroupLog.Owner {
       connection.send(new NewerTerm(groupId, getTerm()));
     }
     if (!(message instanceof Append || message instanceof AppendResponse)) {
-      handleAnyTermMessage(connection, senderId, message);
+      selection.handleMessage(connection, senderId, message);
+      transfers.handleMessage(connection, senderId, message);
+      if (message instanceof FetchedEntries response && role instanceof Takeover takeover) {
+        takeover.handleEntries(senderId, response);
+      }
     }
   }
 
   private void handleCurrentTermMessage(Connection connection, int senderId, GroupMessage message) {
     if (message instanceof Append append) {
       followLeader(connection, senderId).handleAppend(connection, append);
-    } else if (message instanceof AppendResponse response && leader != null) {
+    } else if (message instanceof AppendResponse response && role instanceof Leader leader) {
       leader.handleResponse(connection, senderId, response);
-    } else if (message instanceof ReplicaMissing && leader != null) {
+    } else if (message instanceof ReplicaMissing && role instanceof Leader leader) {
       Replicator replicator = leader.findReplicator(senderId);
       if (replicator != null) {
         replicator.handleReplicaMissing();
@@ -165,58 +160,23 @@ final class RaftReplica implements Replica, GroupLog.Owner {
       }
     } else if (message instanceof Fence fence) {
       host.runAfterSync(this, () -> answerFence(connection, fence));
-    } else if (message instanceof FenceResponse response && takeover != null) {
+    } else if (message instanceof FenceResponse response && role instanceof Takeover takeover) {
       takeover.handleFenceResponse(connection, senderId, response);
-    } else if (message instanceof Resign resign && election != null) {
-      election.handleResign(resign);
-    }
-  }
-
-  private void handleAnyTermMessage(Connection connection, int senderId, GroupMessage message) {
-    if (message instanceof Vote vote && election != null) {
-      election.handleVote(connection, senderId, vote);
-    } else if (message instanceof VoteResponse response && election != null) {
-      election.handleVoteResponse(connection, response);
-    } else if (message instanceof HealthReport report && election != null) {
-      election.getHealth().handleReport(senderId, report);
-    } else if (message instanceof FetchEntries request) {
-      getExporter().handleFetchEntries(connection, senderId, request.firstIndex());
-    } else if (message instanceof FetchSnapshot request) {
-      getExporter().handleFetchSnapshot(connection, senderId, request);
-    } else if (message instanceof SnapshotChunk chunk) {
-      if (baseIndexRequest != null && baseIndexRequest.id() == chunk.requestId()) {
-        baseIndexRequest.callback().accept(chunk.snapshotIndex());
-      }
-      if (repair != null) {
-        repair.handleChunk(chunk);
-      }
-      if (download != null) {
-        download.handleChunk(chunk);
-      }
-    } else if (message instanceof FetchedEntries response) {
-      if (repair != null) {
-        repair.handleEntries(senderId, response);
-      }
-      if (takeover != null) {
-        takeover.handleEntries(senderId, response);
-      }
     }
   }
 
   private Follower followLeader(Connection connection, int leaderId) {
-    if (follower == null) {
-      follower = new Follower(host, this, leaderId, connection);
+    if (role instanceof Role.Leaderless) {
+      role = new Follower(host, this, leaderId, connection);
     }
     InvariantViolation.check(
-        leader == null && takeover == null && follower.getLeaderId() == leaderId,
+        role instanceof Follower follower && follower.getLeaderId() == leaderId,
         "Two leaders in one term: groupId=%d, term=%d, secondLeaderId=%d",
         groupId,
         getTerm(),
         leaderId);
-    if (election != null) {
-      election.onLeaderContact();
-    }
-    return follower;
+    selection.onLeaderContact();
+    return (Follower) role;
   }
 
   private void answerFence(Connection connection, Fence fence) {
@@ -234,28 +194,19 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   void handleConnectionClose(Connection connection) {
-    if (election != null && follower != null && follower.getConnection().equals(connection)) {
-      election.onLeaderLoss("the leader's connection closed");
+    if (role instanceof Follower follower && follower.getConnection().equals(connection)) {
+      selection.onLeaderLoss("the leader's connection closed");
     }
-  }
-
-  private LogExporter getExporter() {
-    if (exporter == null) {
-      exporter = new LogExporter(host, this);
-    }
-    return exporter;
   }
 
   /** Enters a later term. The caller waits for a sync if it makes a promise about that term. */
   void startTerm(long term, int votedFor) {
     storage.setTermAndVote(term, votedFor);
-    if (follower != null) {
+    if (role instanceof Follower follower) {
       // An idle leader sends no append that could be rejected.
       follower.getConnection().send(new NewerTerm(groupId, term));
     }
-    if (election != null) {
-      election.onTermChange();
-    }
+    selection.onTermChange();
     endRole();
   }
 
@@ -268,27 +219,25 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   private void endRole() {
-    follower = null;
-    takeover = null;
     stopLeading();
+    role = Role.Leaderless.INSTANCE;
   }
 
   void becomeLeader() {
     endRole();
-    cancelSnapshotDownload();
-    leader = new Leader(host, this);
+    transfers.cancelSnapshotDownload();
+    Leader leader = new Leader(host, this);
+    role = leader;
     leader.start();
   }
 
   void stopLeading() {
-    if (leader == null) {
+    if (!(role instanceof Leader leader)) {
       return;
     }
     leader.close();
-    leader = null;
-    if (election != null) {
-      election.onLeadershipEnd();
-    }
+    role = Role.Leaderless.INSTANCE;
+    selection.onLeadershipEnd();
     if (serving) {
       serving = false;
       getReplicaLog().getStateMachine().onLeadershipLost();
@@ -296,7 +245,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   void onEntryApplied(long index, LogEntry entry) {
-    if (leader != null) {
+    if (role instanceof Leader leader) {
       leader.onEntryApplied(index, entry);
       if (index == leader.getTermStartIndex()) {
         serving = true;
@@ -306,15 +255,15 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   void onEntriesSynced() {
-    if (leader != null) {
+    if (role instanceof Leader leader) {
       leader.advanceCommitIndex();
-    } else if (follower != null) {
+    } else if (role instanceof Follower follower) {
       follower.onEntriesSynced();
     }
   }
 
   void flush() {
-    if (leader != null) {
+    if (role instanceof Leader leader) {
       leader.flush();
     } else {
       getReplicaLog().syncEntries();
@@ -323,52 +272,20 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   /** Does the periodic work. Returns false once there is none left. */
   boolean poll(long nowNanos) {
-    if (repair != null && !repair.poll(nowNanos)) {
-      repair = null;
-    }
-    boolean pinned = retentionPin.poll(nowNanos);
-    if (!pinned && exporter != null) {
-      exporter.releaseSnapshot();
-    }
-    if (download != null) {
-      download.poll(nowNanos);
-    }
-    if (takeover != null) {
+    if (role instanceof Takeover takeover) {
       takeover.poll(nowNanos);
     }
-    if (election != null) {
-      election.poll(nowNanos);
-    }
-    boolean replicating = leader != null && leader.poll(nowNanos);
-    return replicating
-        || pinned
-        || election != null
-        || takeover != null
-        || download != null
-        || repair != null;
-  }
-
-  void downloadSnapshot(int sourceId) {
-    if (download == null || (download.getSourceId() != sourceId && download.isStalled())) {
-      download = new SnapshotDownload(host, this, sourceId, download);
-      host.schedulePoll(this);
-    }
-  }
-
-  boolean isDownloadingSnapshot() {
-    return download != null && !download.isStalled();
-  }
-
-  void cancelSnapshotDownload() {
-    if (download != null) {
-      download.cancel();
-      download = null;
-    }
+    selection.poll(nowNanos);
+    boolean replicating = role instanceof Leader leader && leader.poll(nowNanos);
+    return transfers.poll(nowNanos)
+        || replicating
+        || role instanceof Takeover
+        || selection instanceof Election;
   }
 
   void onSnapshotDownloaded() {
-    cancelSnapshotDownload();
-    if (takeover != null) {
+    transfers.cancelSnapshotDownload();
+    if (role instanceof Takeover takeover) {
       takeover.advanceTakeover();
     }
   }
@@ -386,25 +303,26 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   /** Removes voters without their consent. The survivors' best log then wins as usual. */
   void removeLostVoters(Predicate<Member> isLost) {
-    if (!getReplicaLog().overrideMembership(isLost) || leader == null) {
+    if (!getReplicaLog().overrideMembership(isLost) || !(role instanceof Leader leader)) {
       return;
     }
-    if (election != null) {
+    if (selection instanceof Election) {
       stopLeading(); // A recovery is logged at the start of a term.
     } else {
       leader.appendMembership(getReplicaLog().getMembership());
     }
   }
 
-  @Nullable Election getElection() {
-    return election;
+  /** Only for a group that elects its leaders. */
+  Election getElection() {
+    return (Election) selection;
   }
 
   @Override
   public void transferLeadership(int nodeId) {
     runDeferred(
         () -> {
-          if (election != null && leader != null) {
+          if (selection instanceof Election election && role instanceof Leader leader) {
             election.getHandoverPolicy().startHandover(leader, nodeId, "a transfer was requested");
           }
         });
@@ -412,7 +330,10 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public void acceptAppointment(long term) {
-    InvariantViolation.check(election == null, "Appointment in elected groupId=%d", groupId);
+    InvariantViolation.check(
+        selection instanceof LeaderSelection.Appointment,
+        "Appointment in elected groupId=%d",
+        groupId);
     runDeferred(() -> startTakeover(term));
   }
 
@@ -426,11 +347,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
       return;
     }
     Takeover started = new Takeover(host, this);
-    takeover = started;
+    role = started;
     host.runAfterSync(
         this,
         () -> {
-          if (started.equals(takeover)) {
+          if (started.equals(role)) {
             started.onTermSynced();
           }
         });
@@ -455,7 +376,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     if (!Arrays.equals(sortedIds, targetIds)) {
       targetIds = sortedIds;
       host.getPeerMonitor().invalidatePeers();
-      if (leader != null) {
+      if (role instanceof Leader leader) {
         leader.updateReplicators();
       }
     }
@@ -473,10 +394,10 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public int getLeaderId() {
-    if (leader != null) {
+    if (role instanceof Leader) {
       return host.getNodeId();
     }
-    return follower != null ? follower.getLeaderId() : NO_NODE;
+    return role instanceof Follower follower ? follower.getLeaderId() : NO_NODE;
   }
 
   @Override
@@ -486,19 +407,19 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public boolean hasQuorum() {
-    return serving && requireNonNull(leader).hasQuorum();
+    return serving && ((Leader) role).hasQuorum();
   }
 
   @Override
   public boolean isCutOff() {
-    return leader != null
+    return role instanceof Leader leader
         ? !leader.isInContactWithMajority()
         : !host.getPeerMonitor().reachesMajority(getPeerIds());
   }
 
   @Override
   public ErrorCode getAppendError() {
-    return serving ? requireNonNull(leader).getAppendError() : ErrorCode.NOT_LEADER;
+    return serving ? ((Leader) role).getAppendError() : ErrorCode.NOT_LEADER;
   }
 
   @Override
@@ -511,7 +432,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   public long appendEntryLazily(byte[] payload) {
     InvariantViolation.check(
         serving, "Append on a replica that does not lead: groupId=%d", groupId);
-    return requireNonNull(leader).appendEntry(LogEntry.Type.COMMAND, payload);
+    return ((Leader) role).appendEntry(LogEntry.Type.COMMAND, payload);
   }
 
   @Override
@@ -527,7 +448,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   @Override
   public void confirmLeadership(Consumer<Boolean> callback) {
     if (serving) {
-      requireNonNull(leader).confirmLeadership(callback);
+      ((Leader) role).confirmLeadership(callback);
     } else {
       host.getLoop().runBeforeFlush(() -> callback.accept(false));
     }
@@ -550,7 +471,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public long getReplicaLag(int nodeId) {
-    if (leader == null) {
+    if (!(role instanceof Leader leader)) {
       return -1;
     }
     Replicator replicator = leader.findReplicator(nodeId);
@@ -567,11 +488,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public void requestPeerBaseIndexes(LongConsumer callback) {
-    // An export is of the oldest snapshot, so its first chunk names the base index.
-    long requestId = host.getLoop().getRandom().nextLong();
-    baseIndexRequest = new BaseIndexRequest(requestId, callback);
-    FetchSnapshot request = new FetchSnapshot(groupId, getTerm(), requestId, 0, 0, new byte[0]);
-    getPeerIds().forEach(nodeId -> host.sendToNode(nodeId, groupId, request));
+    transfers.requestPeerBaseIndexes(callback);
   }
 
   @Override
@@ -599,10 +516,6 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public void onCorruption(long firstIndex, long lastIndex) {
-    if (repair == null) {
-      repair = new LogRepair(host, this, storage);
-    }
-    repair.addRange(firstIndex, lastIndex);
-    host.schedulePoll(this);
+    transfers.repairEntries(firstIndex, lastIndex);
   }
 }

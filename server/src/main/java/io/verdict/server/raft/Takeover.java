@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the appointee's log has synced the term, and none of that majority has a more up-to-date log. The
  * condition is evaluated again after each adoption, which may have changed the membership.
  */
-final class Takeover {
+final class Takeover implements Role {
 
   private final RaftHost host;
   private final RaftReplica replica;
@@ -79,7 +79,7 @@ final class Takeover {
     sendFences();
     if (fetchSource == null && !host.getStore().isBacklogged()) {
       PeerState source = findBestSource();
-      if (source != null && !replica.isDownloadingSnapshot()) {
+      if (source != null && !replica.getTransfers().isDownloadingSnapshot()) {
         fetchEntries(source);
       }
     }
@@ -179,7 +179,7 @@ final class Takeover {
       return;
     }
     if (response.entries().isEmpty()) {
-      replica.downloadSnapshot(source.nodeId);
+      replica.getTransfers().downloadSnapshot(source.nodeId);
     } else if (previousIndex <= log.getLastIndex()
         && log.getTerm(previousIndex) == response.previousTerm()) {
       long lastIndex = previousIndex + response.entries().size();

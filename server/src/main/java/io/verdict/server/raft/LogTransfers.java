@@ -1,0 +1,113 @@
+package io.verdict.server.raft;
+
+import io.verdict.protocol.message.RaftMessage.FetchEntries;
+import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
+import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
+import io.verdict.protocol.net.Connection;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The copying of entries and snapshots to and from one replica, apart from a leader's appends. */
+final class LogTransfers {
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final GroupLog storage;
+
+  // Each exists only once it is needed, since most of a node's replicas never transfer anything.
+  private @Nullable SnapshotDownload download;
+  private @Nullable LogExporter exporter;
+  private @Nullable LogRepair repair;
+  private @Nullable BaseIndexRequest baseIndexRequest;
+
+  private record BaseIndexRequest(long id, LongConsumer callback) {}
+
+  LogTransfers(RaftHost host, RaftReplica replica, GroupLog storage) {
+    this.host = host;
+    this.replica = replica;
+    this.storage = storage;
+  }
+
+  void handleMessage(Connection connection, int senderId, GroupMessage message) {
+    if (message instanceof FetchEntries request) {
+      getExporter().handleFetchEntries(connection, senderId, request.firstIndex());
+    } else if (message instanceof FetchSnapshot request) {
+      getExporter().handleFetchSnapshot(connection, senderId, request);
+    } else if (message instanceof SnapshotChunk chunk) {
+      handleChunk(chunk);
+    } else if (message instanceof FetchedEntries response && repair != null) {
+      repair.handleEntries(senderId, response);
+    }
+  }
+
+  private void handleChunk(SnapshotChunk chunk) {
+    if (baseIndexRequest != null && baseIndexRequest.id() == chunk.requestId()) {
+      baseIndexRequest.callback().accept(chunk.snapshotIndex());
+    }
+    if (repair != null) {
+      repair.handleChunk(chunk);
+    }
+    if (download != null) {
+      download.handleChunk(chunk);
+    }
+  }
+
+  private LogExporter getExporter() {
+    if (exporter == null) {
+      exporter = new LogExporter(host, replica);
+    }
+    return exporter;
+  }
+
+  /** Does the periodic work. Returns false once there is none left. */
+  boolean poll(long nowNanos) {
+    if (repair != null && !repair.poll(nowNanos)) {
+      repair = null;
+    }
+    boolean pinned = replica.getRetentionPin().poll(nowNanos);
+    if (!pinned && exporter != null) {
+      exporter.releaseSnapshot();
+    }
+    if (download != null) {
+      download.poll(nowNanos);
+    }
+    return pinned || download != null || repair != null;
+  }
+
+  void downloadSnapshot(int sourceId) {
+    if (download == null || (download.getSourceId() != sourceId && download.isStalled())) {
+      download = new SnapshotDownload(host, replica, sourceId, download);
+      host.schedulePoll(replica);
+    }
+  }
+
+  boolean isDownloadingSnapshot() {
+    return download != null && !download.isStalled();
+  }
+
+  void cancelSnapshotDownload() {
+    if (download != null) {
+      download.cancel();
+      download = null;
+    }
+  }
+
+  void repairEntries(long firstIndex, long lastIndex) {
+    if (repair == null) {
+      repair = new LogRepair(host, replica, storage);
+    }
+    repair.addRange(firstIndex, lastIndex);
+    host.schedulePoll(replica);
+  }
+
+  void requestPeerBaseIndexes(LongConsumer callback) {
+    // An export is of the oldest snapshot, so its first chunk names the base index.
+    long requestId = host.getLoop().getRandom().nextLong();
+    baseIndexRequest = new BaseIndexRequest(requestId, callback);
+    int groupId = replica.getGroupId();
+    FetchSnapshot request =
+        new FetchSnapshot(groupId, replica.getTerm(), requestId, 0, 0, new byte[0]);
+    replica.getPeerIds().forEach(nodeId -> host.sendToNode(nodeId, groupId, request));
+  }
+}
