@@ -70,9 +70,9 @@ final class CompactionPass {
     }
     Set<Long> producerIds = new LongHashSet();
     state.sequences.visitProducers(
-        (producerId, sequenceState) -> {
-          if (producerId < 0) {
-            producerIds.add(~producerId);
+        (key, sequenceState) -> {
+          if (SequenceOwner.fromKey(key) instanceof SequenceOwner.Idempotent owner) {
+            producerIds.add(owner.producerId());
           }
         });
     filter = new CompactionFilter(chunkStartOffset, dirtyOffset, producerIds);

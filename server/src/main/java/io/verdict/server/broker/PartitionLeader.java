@@ -378,7 +378,7 @@ final class PartitionLeader {
         (producerId, sequenceState) -> {
           ProducerEpoch producer = new ProducerEpoch(producerId, sequenceState.epoch());
           boolean isObsolete =
-              producerId < 0
+              SequenceOwner.fromKey(producerId) instanceof SequenceOwner.Idempotent
                   ? sequenceState.lastBaseOffset() < expiredOffset
                   : context.producers().pollFenced(producer);
           if (isObsolete && !pendingSequences.containsKey(producerId)) {

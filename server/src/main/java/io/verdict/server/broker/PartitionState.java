@@ -313,7 +313,8 @@ final class PartitionState {
     SequenceState state = sequences.getState(producer.producerId());
     if (state != null && state.epoch() <= producer.epoch()) {
       sequences.removeState(producer.producerId());
-      hasExpiredProducers |= producer.producerId() < 0;
+      hasExpiredProducers |=
+          SequenceOwner.fromKey(producer.producerId()) instanceof SequenceOwner.Idempotent;
     }
   }
 

@@ -68,7 +68,8 @@ public final class WriteHandler {
     short epoch = header.getShort(RecordBatches.PRODUCER_EPOCH);
     int sequence = header.getInt(RecordBatches.BASE_SEQUENCE);
     WriteKind kind = producerId == NO_PRODUCER_ID ? WriteKind.PLAIN : WriteKind.IDEMPOTENT;
-    TransactionId producer = new TransactionId(~producerId, epoch, 0, 0);
+    TransactionId producer =
+        new TransactionId(new SequenceOwner.Idempotent(producerId).getKey(), epoch, 0, 0);
     PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
     SequenceState previous = leader.getSequenceState(producer.producerId());
     boolean maySkipSequences =

@@ -6,8 +6,8 @@ import io.verdict.protocol.transaction.TransactionId;
 /**
  * A write with a validated batch.
  *
- * @param transactionId for a write outside a transaction, only its producer id and epoch are used.
- *     An idempotent producer's id is complemented, so that it never equals an id of the state log
+ * @param transactionId for a write outside a transaction, only an epoch and, as the producer id,
+ *     the key of a {@link SequenceOwner}
  * @param lowestPendingSequence the producer retries no write below this sequence
  * @param carriesCommit whether its acknowledgement is a vote for the commit
  */
