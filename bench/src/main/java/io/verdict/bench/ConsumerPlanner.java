@@ -28,17 +28,17 @@ final class ConsumerPlanner {
     int count = workload.consumers().countPerReader();
     List<ConsumerTask> tasks = new ArrayList<>();
     for (int reader = 0; reader < workload.consumers().readerCount(); reader++) {
-      String groupId = null;
+      String consumerGroupId = null;
       if (workload.consumers().mode() == ConsumerMode.GROUP) {
-        groupId = Payloads.createNamePrefix(runId) + "reader-" + reader;
-        commitOffsets(workload, bootstrapServers, groupId, starts);
+        consumerGroupId = Payloads.createNamePrefix(runId) + "reader-" + reader;
+        commitOffsets(workload, bootstrapServers, consumerGroupId, starts);
       }
       for (long index = 0; index < count; index++) {
         int firstIndex = (int) (index * starts.size() / count);
         int endIndex = (int) ((index + 1) * starts.size() / count);
         List<PartitionStart> partitions =
-            groupId == null ? starts.subList(firstIndex, endIndex) : List.of();
-        tasks.add(new ConsumerTask(reader, tasks.size(), groupId, partitions));
+            consumerGroupId == null ? starts.subList(firstIndex, endIndex) : List.of();
+        tasks.add(new ConsumerTask(reader, tasks.size(), consumerGroupId, partitions));
       }
     }
     return tasks;
@@ -90,8 +90,12 @@ final class ConsumerPlanner {
   }
 
   private static void commitOffsets(
-      Workload workload, String bootstrapServers, String groupId, List<PartitionStart> starts) {
-    try (var consumer = RecordConsumer.createKafkaConsumer(workload, bootstrapServers, groupId)) {
+      Workload workload,
+      String bootstrapServers,
+      String consumerGroupId,
+      List<PartitionStart> starts) {
+    try (var consumer =
+        RecordConsumer.createKafkaConsumer(workload, bootstrapServers, consumerGroupId)) {
       consumer.commitSync(
           starts.stream()
               .collect(

@@ -81,7 +81,10 @@ public sealed interface ControlMessage {
 
   /** One consumer: a member of a group, or else the reader of {@code partitions}. */
   record ConsumerTask(
-      int reader, int consumer, @Nullable String groupId, List<PartitionStart> partitions) {}
+      int reader,
+      int consumer,
+      @Nullable String consumerGroupId,
+      List<PartitionStart> partitions) {}
 
   /** A partition and its end offset before the run. */
   record PartitionStart(String topic, int partition, long offset) {

@@ -65,12 +65,12 @@ final class RecordConsumer implements Runnable {
     this.counters = counters;
     this.history = history;
     topicNames = workload.topics().stream().map(Topic::name).toList();
-    consumer = createKafkaConsumer(workload, bootstrapServers, task.groupId());
+    consumer = createKafkaConsumer(workload, bootstrapServers, task.consumerGroupId());
     thread = new Thread(this, "consumer-" + task.consumer());
   }
 
   static KafkaConsumer<byte[], byte[]> createKafkaConsumer(
-      Workload workload, String bootstrapServers, @Nullable String groupId) {
+      Workload workload, String bootstrapServers, @Nullable String consumerGroupId) {
     Map<String, Object> config = workload.createClientConfig(bootstrapServers);
     config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
@@ -78,8 +78,8 @@ final class RecordConsumer implements Runnable {
     config.put(ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
     // A poll costs time for every assigned partition, so it should return all that has arrived.
     config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 100_000);
-    if (groupId != null) {
-      config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
+    if (consumerGroupId != null) {
+      config.put(ConsumerConfig.GROUP_ID_CONFIG, consumerGroupId);
     }
     config.putAll(workload.consumers().properties());
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());

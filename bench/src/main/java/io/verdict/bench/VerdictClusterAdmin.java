@@ -2,6 +2,7 @@ package io.verdict.bench;
 
 import io.verdict.bench.Workload.Topic;
 import io.verdict.client.ClusterStatus;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
@@ -81,7 +82,7 @@ final class VerdictClusterAdmin implements ClusterAdmin {
         status.getNodeIds().stream()
             .map(
                 nodeId ->
-                    admin
+                    new ToolRequests(admin)
                         .getNodeStatusAsync(nodeId)
                         .thenApply(Optional::of)
                         .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)

@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.security.Acl;
@@ -126,9 +127,10 @@ final class AclCommand {
       throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
       List<Acl> acls =
-          admin.describeAccess().acls().stream()
-              .filter(acl -> principal == null || acl.principal().equals(principal))
-              .toList();
+          new ToolRequests(admin)
+              .describeAccess().acls().stream()
+                  .filter(acl -> principal == null || acl.principal().equals(principal))
+                  .toList();
       if (output.json || !acls.isEmpty()) {
         output.printReport(new AclList(acls), () -> formatAcls(acls));
       }

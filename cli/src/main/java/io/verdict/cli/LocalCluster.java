@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import io.verdict.client.ClusterStatus;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -198,7 +199,8 @@ record LocalCluster(List<LocalNode> nodes) {
       // After a restart the metadata still shows each broker's previous run as alive.
       for (BrokerMetadata broker : status.brokers()) {
         if (!broker.alive()
-            || admin.getNodeStatus(broker.nodeId()).incarnationId() != broker.incarnationId()) {
+            || new ToolRequests(admin).getNodeStatus(broker.nodeId()).incarnationId()
+                != broker.incarnationId()) {
           return false;
         }
       }

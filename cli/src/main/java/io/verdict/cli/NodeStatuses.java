@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import io.verdict.client.ClusterStatus;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import java.util.ArrayList;
@@ -14,7 +15,10 @@ import java.util.concurrent.CompletionException;
 record NodeStatuses(List<NodeStatus> statuses, List<Integer> unreachableNodeIds) {
   static NodeStatuses queryNodes(VerdictAdmin admin, ClusterStatus cluster) {
     Map<Integer, CompletableFuture<NodeStatus>> requests = new TreeMap<>();
-    cluster.getNodeIds().forEach(nodeId -> requests.put(nodeId, admin.getNodeStatusAsync(nodeId)));
+    cluster
+        .getNodeIds()
+        .forEach(
+            nodeId -> requests.put(nodeId, new ToolRequests(admin).getNodeStatusAsync(nodeId)));
     NodeStatuses result = new NodeStatuses(new ArrayList<>(), new ArrayList<>());
     requests.forEach(
         (nodeId, request) -> {

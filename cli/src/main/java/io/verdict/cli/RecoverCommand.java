@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
@@ -74,7 +75,8 @@ final class RecoverCommand implements Callable<Integer> {
       VerdictAdmin admin, Map<Integer, Long> directoryIds, boolean apply) {
     List<Survivor> survivors = new ArrayList<>();
     for (int nodeId : directoryIds.keySet()) {
-      for (GroupWithoutMajority group : admin.recoverGroups(nodeId, directoryIds, apply)) {
+      for (GroupWithoutMajority group :
+          new ToolRequests(admin).recoverGroups(nodeId, directoryIds, apply)) {
         survivors.add(
             new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
       }

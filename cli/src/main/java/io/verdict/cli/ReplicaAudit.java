@@ -3,6 +3,7 @@ package io.verdict.cli;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Lists;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.ErrorCode;
@@ -98,7 +99,7 @@ final class ReplicaAudit {
 
   private MarkerPage readPage() throws UnreadableReplicaException {
     try {
-      return admin.readMarkers(replica.nodeId(), replica.groupId(), nextIndex);
+      return new ToolRequests(admin).readMarkers(replica.nodeId(), replica.groupId(), nextIndex);
     } catch (VerdictException failure) {
       if (failure.getErrorCode() == ErrorCode.NOT_AUTHORIZED) {
         throw failure;
@@ -137,7 +138,7 @@ final class ReplicaAudit {
       for (List<PartitionEvent> batch :
           Lists.partition(shard.getValue(), ReadDecisions.MAX_TRANSACTION_COUNT)) {
         List<TransactionId> ids = batch.stream().map(PartitionEvent::transactionId).toList();
-        List<State> decisions = admin.readDecisions(shard.getKey(), ids);
+        List<State> decisions = new ToolRequests(admin).readDecisions(shard.getKey(), ids);
         for (int index = 0; index < batch.size(); index++) {
           if (batch.get(index).state() != decisions.get(index)) {
             differences.add(new Comparison(batch.get(index), decisions.get(index)));

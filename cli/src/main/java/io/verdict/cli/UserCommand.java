@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.security.ScramUser;
@@ -67,7 +68,8 @@ final class UserCommand {
       throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
       List<ScramUser> users =
-          admin.describeAccess().users().stream().filter(user -> user.name().equals(name)).toList();
+          new ToolRequests(admin)
+              .describeAccess().users().stream().filter(user -> user.name().equals(name)).toList();
       if (users.isEmpty()) {
         throw new IllegalArgumentException("User '" + name + "' does not exist");
       }
@@ -79,7 +81,7 @@ final class UserCommand {
   @Command(name = "list", description = "List the users and their mechanisms.")
   void listUsers(@Mixin ClientOptions client, @Mixin OutputOptions output) throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      List<ScramUser> users = admin.describeAccess().users();
+      List<ScramUser> users = new ToolRequests(admin).describeAccess().users();
       if (output.json || !users.isEmpty()) {
         output.printReport(
             new UserList(users),

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.verdict.cli.RawNativeClient.Closure;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.Transaction;
 import io.verdict.client.TransactionStatus;
 import io.verdict.client.Unknown;
@@ -125,7 +126,7 @@ class NativeSecurityIT {
 
     assertThat(secure.runCommand(viewer, "audit").error()).contains("NOT_AUTHORIZED");
     try (VerdictAdmin admin = VerdictAdmin.open(viewer)) {
-      assertThatThrownBy(() -> admin.readDecisions(0, List.of()))
+      assertThatThrownBy(() -> new ToolRequests(admin).readDecisions(0, List.of()))
           .hasMessageContaining("NOT_AUTHORIZED");
     }
     assertThat(secure.runCommand(auditor, "audit").output())
@@ -326,7 +327,7 @@ class NativeSecurityIT {
       assertDenied(() -> admin.growTopic("orders", 2));
       assertDenied(() -> admin.configureTopic("orders", Map.of("retention.ms", "1"), List.of()));
       assertDenied(() -> admin.performOperation(new AdminOperation.CreateAcls(List.of())));
-      assertDenied(admin::describeAccess);
+      assertDenied(new ToolRequests(admin)::describeAccess);
       assertDenied(admin::listOpenTransactions);
     }
   }

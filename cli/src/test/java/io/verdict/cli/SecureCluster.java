@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
@@ -112,7 +113,7 @@ record SecureCluster(TestCluster cluster, Path directory) implements AutoCloseab
   void waitForMetadata() {
     AccessDescription expected;
     try (VerdictAdmin admin = VerdictAdmin.open(createCertificateProperties("admin"))) {
-      expected = admin.describeAccess();
+      expected = new ToolRequests(admin).describeAccess();
     }
     for (LocalNode node : cluster.processes().nodes()) {
       for (int loopIndex = 0; loopIndex < 2; loopIndex++) {

@@ -353,14 +353,16 @@ final class AdminCalls {
     if (decision == null) {
       return new TransactionStatus(handle, TransactionStatus.State.OPEN, shard, 0, null, null);
     }
-    return new TransactionStatus(
-        handle,
-        decision.isCommitted()
-            ? TransactionStatus.State.COMMITTED
-            : TransactionStatus.State.ABORTED,
-        shard,
-        decision.logIndex(),
-        decision.abortReason(),
-        session.toHandle(decision.keyWinner()));
+    long logIndex = decision.logIndex();
+    return decision instanceof Decision.Abort abort
+        ? new TransactionStatus(
+            handle,
+            TransactionStatus.State.ABORTED,
+            shard,
+            logIndex,
+            abort.reason(),
+            session.toHandle(abort.keyWinner()))
+        : new TransactionStatus(
+            handle, TransactionStatus.State.COMMITTED, shard, logIndex, null, null);
   }
 }

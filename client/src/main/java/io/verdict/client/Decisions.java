@@ -16,16 +16,15 @@ final class Decisions {
   private Decisions() {}
 
   static FinalOutcome toOutcome(TransactionHandle handle, Decision decision) {
-    AbortReason reason = decision.abortReason();
-    if (reason == null) {
+    if (!(decision instanceof Decision.Abort abort)) {
       return new Committed(handle, false, 0, List.of());
     }
-    TransactionId winner = decision.keyWinner();
+    TransactionId winner = abort.keyWinner();
     return new Aborted(
         handle,
-        reason,
+        abort.reason(),
         winner == null ? null : new TransactionHandle(handle.clusterId(), winner),
-        describeReason(reason));
+        describeReason(abort.reason()));
   }
 
   static String describeReason(AbortReason reason) {

@@ -478,19 +478,19 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
             ? new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions())
             : Decisions.toOutcome(transaction.getHandle(), decision);
     TransactionProgress.AbortCause cause = transaction.progress.abortCause;
-    if (cause != null && cause.outcome().reason() == decision.abortReason()) {
+    if (cause != null && decision.isAbortedFor(cause.outcome().reason())) {
       outcome = cause.outcome();
     }
     transaction.setOutcome(outcome);
     finishTransaction(transaction);
-    if (decision.abortReason() == AbortReason.FENCED) {
+    if (decision.isAbortedFor(AbortReason.FENCED)) {
       epochKeeper.reopenEpoch(transaction.id);
     }
     CommitCall call = transaction.getCommitCall();
     if (call == null) {
       return;
     }
-    if (decision.abortReason() == AbortReason.KEY_CLOSED
+    if (decision.isAbortedFor(AbortReason.KEY_CLOSED)
         && call instanceof KeyedCommitCall keyedCall) {
       closedKeys.addCall(keyedCall, transaction.id.shard());
       return;

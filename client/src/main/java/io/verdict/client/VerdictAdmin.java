@@ -1,15 +1,11 @@
 package io.verdict.client;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.message.AuditMessage;
-import io.verdict.protocol.message.ControllerMessage.AccessDescription;
-import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionHandle;
-import io.verdict.protocol.transaction.TransactionId;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -194,16 +190,6 @@ public final class VerdictAdmin implements OutcomeResolver {
     return startCall(AdminCalls::listOpenTransactions);
   }
 
-  /** Returns the ACLs and SCRAM users, which {@link #performOperation} changes. */
-  public AccessDescription describeAccess() {
-    return awaitCall(() -> describeAccessAsync());
-  }
-
-  /** The asynchronous form of {@link #describeAccess}. */
-  public CompletableFuture<AccessDescription> describeAccessAsync() {
-    return startCall(AdminCalls::describeAccess);
-  }
-
   /**
    * Creates a topic with the default replication factor.
    *
@@ -294,63 +280,6 @@ public final class VerdictAdmin implements OutcomeResolver {
     return startCall(AdminCalls::describeCluster);
   }
 
-  /** Asks one node for its status, which includes its process's CPU time. */
-  public NodeMessage.NodeStatus getNodeStatus(int nodeId) {
-    return awaitCall(() -> getNodeStatusAsync(nodeId));
-  }
-
-  /** The asynchronous form of {@link #getNodeStatus}. */
-  public CompletableFuture<NodeMessage.NodeStatus> getNodeStatusAsync(int nodeId) {
-    return startCall((calls, call) -> calls.getNodeStatus(call, nodeId));
-  }
-
-  /**
-   * One step of {@code verdict recover}: returns the groups of one node that have lost a majority
-   * of their disks. With {@code apply} they continue without them, which may lose committed data.
-   *
-   * @param directoryIds the directory id in the status of each running node
-   */
-  public List<NodeMessage.GroupWithoutMajority> recoverGroups(
-      int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
-    return awaitCall(() -> recoverGroupsAsync(nodeId, directoryIds, apply));
-  }
-
-  /** The asynchronous form of {@link #recoverGroups}. */
-  public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroupsAsync(
-      int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
-    Map<Integer, Long> copy = new TreeMap<>(directoryIds);
-    return startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, apply));
-  }
-
-  /**
-   * One step of {@code verdict audit}: returns a page of the writes and markers in one replica of a
-   * partition. It needs READ on the cluster.
-   */
-  public AuditMessage.MarkerPage readMarkers(int nodeId, int groupId, long firstIndex) {
-    return awaitCall(() -> readMarkersAsync(nodeId, groupId, firstIndex));
-  }
-
-  /** The asynchronous form of {@link #readMarkers}. */
-  public CompletableFuture<AuditMessage.MarkerPage> readMarkersAsync(
-      int nodeId, int groupId, long firstIndex) {
-    return startCall((calls, call) -> calls.readMarkers(call, nodeId, groupId, firstIndex));
-  }
-
-  /**
-   * One step of {@code verdict audit}: returns the states of up to 1,024 transactions of {@code
-   * shard}, in the order of {@code ids}. It needs READ on the cluster.
-   */
-  public List<AuditMessage.State> readDecisions(int shard, List<TransactionId> ids) {
-    return awaitCall(() -> readDecisionsAsync(shard, ids));
-  }
-
-  /** The asynchronous form of {@link #readDecisions}. */
-  public CompletableFuture<List<AuditMessage.State>> readDecisionsAsync(
-      int shard, List<TransactionId> ids) {
-    List<TransactionId> copy = List.copyOf(ids);
-    return startCall((calls, call) -> calls.readDecisions(call, shard, copy));
-  }
-
   /** Fails the calls in progress and releases the connections. */
   @Override
   public void close() {
@@ -375,7 +304,7 @@ public final class VerdictAdmin implements OutcomeResolver {
     return stopped.copy();
   }
 
-  private <T> T awaitCall(Supplier<CompletableFuture<T>> call) {
+  <T> T awaitCall(Supplier<CompletableFuture<T>> call) {
     runtime.checkMayBlock();
     return runtime.awaitResult(call.get(), timeoutNanos);
   }

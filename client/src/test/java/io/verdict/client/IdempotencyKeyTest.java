@@ -73,7 +73,7 @@ class IdempotencyKeyTest extends SimulatedClientFixture {
 
     TransactionId firstAttempt =
         cluster.getRequests(CommitTransaction.class).get(0).transactionId();
-    cluster.decisions.put(firstAttempt, new Decision(AbortReason.PRODUCER_LOST, null, 1));
+    cluster.decisions.put(firstAttempt, new Decision.Abort(AbortReason.PRODUCER_LOST, 1));
     cluster.deliverHeldRequests();
 
     Committed committed = (Committed) awaitResult(call);

@@ -278,7 +278,7 @@ final class ScriptedCluster implements ConnectionHandler {
       }
     } else if (message instanceof CoordinatorMessage.AbortTransaction abort) {
       if (error == ErrorCode.NONE) {
-        decisions.putIfAbsent(abort.transactionId(), new Decision(abort.reason(), null, 1));
+        decisions.putIfAbsent(abort.transactionId(), new Decision.Abort(abort.reason(), 1));
       }
       sendStatus(connection, abort.transactionId(), error);
     } else if (message instanceof CoordinatorMessage.GetTransactionStatus status) {
@@ -357,19 +357,19 @@ final class ScriptedCluster implements ConnectionHandler {
 
   private Decision decideCommit(CoordinatorMessage.CommitTransaction commit) {
     if (epochClosed || commit.transactionId().epoch() < epoch) {
-      return new Decision(AbortReason.FENCED, null, 1);
+      return new Decision.Abort(AbortReason.FENCED, 1);
     }
     String key = commit.idempotencyKey();
     if (keyWinners.containsKey(key)) {
-      return new Decision(AbortReason.DUPLICATE_KEY, keyWinners.get(key), 1);
+      return new Decision.Abort(AbortReason.DUPLICATE_KEY, keyWinners.get(key), 1);
     }
     if (closedKeys.contains(key)) {
-      return new Decision(AbortReason.KEY_CLOSED, null, 1);
+      return new Decision.Abort(AbortReason.KEY_CLOSED, 1);
     }
     if (key != null) {
       keyWinners.put(key, commit.transactionId());
     }
-    return new Decision(null, null, 1);
+    return new Decision.Commit(1);
   }
 
   private void sendStatus(Requester connection, TransactionId id, ErrorCode error) {

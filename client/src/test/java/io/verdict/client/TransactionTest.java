@@ -10,6 +10,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -217,7 +218,8 @@ class TransactionTest extends SimulatedClientFixture {
 
     runForMillis(450);
 
-    assertThat(cluster.decisions.get(expired.id).abortReason()).isEqualTo(AbortReason.TIMED_OUT);
+    assertThat(cluster.decisions.get(expired.id))
+        .isEqualTo(new Decision.Abort(AbortReason.TIMED_OUT, 1));
     assertThat(cluster.getRequests(BrokerMessage.Write.class)).isEmpty();
     assertThat(limited.commitTransactionAsync(expired).getNow(null)).isInstanceOf(Aborted.class);
     assertThat(awaitResult(limited.commitTransactionAsync(beginWithValue(limited, "b"))))
@@ -375,7 +377,8 @@ class TransactionTest extends SimulatedClientFixture {
     awaitResult(producer.closeAsync());
 
     assertThat(commit.getNow(null)).isInstanceOf(Committed.class);
-    assertThat(cluster.decisions.get(open.id).abortReason()).isEqualTo(AbortReason.CLIENT_CLOSED);
+    assertThat(cluster.decisions.get(open.id))
+        .isEqualTo(new Decision.Abort(AbortReason.CLIENT_CLOSED, 1));
     assertThat(producer.commitTransactionAsync(open).getNow(null)).isInstanceOf(Aborted.class);
     assertThatThrownBy(producer::beginTransaction).hasMessage("The producer is closed");
     waitUntil(() -> !cluster.getRequests(CoordinatorMessage.CloseProducer.class).isEmpty());

@@ -20,6 +20,7 @@ import java.util.TreeMap;
  *   <li>{@code String} (UTF-8), {@code byte[]}, {@code int[]}, {@code long[]}, {@code List} and
  *       {@code Map} start with a count. Decoded collections are ordered and unmodifiable.
  *   <li>A {@code @Nullable} type starts with a presence flag.
+ *   <li>A {@link Proxied} type is its proxy record.
  * </ul>
  *
  * <p>Decoding throws only {@link MalformedDataException}, also when a record's constructor rejects

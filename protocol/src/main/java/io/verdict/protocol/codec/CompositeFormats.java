@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,24 @@ final class CompositeFormats {
     @Override
     public String describeType(Map<String, String> definitions) {
       return valueFormat.describeType(definitions) + "?";
+    }
+  }
+
+  /** The serialization proxy of a {@link Proxied} value. */
+  record ProxyFormat(Format proxyFormat) implements Format {
+    @Override
+    public void write(ByteWriter writer, Object value) {
+      proxyFormat.write(writer, ((Proxied) value).createProxy());
+    }
+
+    @Override
+    public Object read(ByteReader reader) {
+      return ((Proxied.Proxy) Objects.requireNonNull(proxyFormat.read(reader))).resolveValue();
+    }
+
+    @Override
+    public String describeType(Map<String, String> definitions) {
+      return proxyFormat.describeType(definitions);
     }
   }
 

@@ -4,6 +4,7 @@ import io.verdict.protocol.codec.CompositeFormats.EnumFormat;
 import io.verdict.protocol.codec.CompositeFormats.ListFormat;
 import io.verdict.protocol.codec.CompositeFormats.MapFormat;
 import io.verdict.protocol.codec.CompositeFormats.NullableFormat;
+import io.verdict.protocol.codec.CompositeFormats.ProxyFormat;
 import io.verdict.protocol.codec.CompositeFormats.UnionFormat;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -25,6 +26,9 @@ final class FormatResolver {
   private final Map<Class<?>, RecordFormat> recordFormats = new HashMap<>();
 
   Format resolveClass(Class<?> type) {
+    if (Proxied.class.isAssignableFrom(type)) {
+      return new ProxyFormat(resolveClass(getProxyType(type)));
+    }
     if (type.isRecord()) {
       return resolveRecord(type);
     }
@@ -64,6 +68,14 @@ final class FormatResolver {
           findRecords(subtype).forEach(recordType -> tagsByClass.put(recordType, tag));
         });
     return new UnionFormat(getName(type), formatsByTag, tagsByClass);
+  }
+
+  private static Class<?> getProxyType(Class<?> type) {
+    try {
+      return type.getMethod("createProxy").getReturnType();
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError(getName(type) + " lacks createProxy", e);
+    }
   }
 
   private RecordFormat resolveRecord(Class<?> type) {

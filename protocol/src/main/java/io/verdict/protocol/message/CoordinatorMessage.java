@@ -111,7 +111,7 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage {
     public TransactionStatus toStatus() {
       return new TransactionStatus(
-          transactionId, ErrorCode.NONE, new Decision(null, null, logIndex), logTimeMillis);
+          transactionId, ErrorCode.NONE, new Decision.Commit(logIndex), logTimeMillis);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.LinkedHashMap;
@@ -23,6 +24,8 @@ final class CommitQueue {
 
   private final EventLoop loop;
   private final LeaderLog log;
+  private final DecisionSender sender;
+  private final int maxPendingRequests;
   private final Consumer<TransactionRequest> requestHandler;
   private final Map<TransactionId, TransactionRequest> requests = new LinkedHashMap<>();
   private final int maxReadCount;
@@ -36,23 +39,30 @@ final class CommitQueue {
   CommitQueue(
       EventLoop loop,
       LeaderLog log,
+      DecisionSender sender,
       int maxPendingRequests,
       Consumer<TransactionRequest> requestHandler) {
     this.loop = loop;
     this.log = log;
+    this.sender = sender;
+    this.maxPendingRequests = maxPendingRequests;
     this.requestHandler = requestHandler;
     maxReadCount = Math.max(1, maxPendingRequests / READ_LIMIT_DIVISOR);
     maxStartedCount = Math.max(maxReadCount + 1, maxPendingRequests / STARTED_LIMIT_DIVISOR);
   }
 
-  /** Returns whether a commit must be queued instead of being started. */
-  boolean isBlocked() {
-    return !hasCapacity() || (!requests.isEmpty() && !draining);
-  }
-
-  /** Queues {@code request}. A resend replaces the earlier copy and keeps its position. */
-  void addRequest(TransactionRequest request) {
+  /** Returns whether {@code request} may start now. Otherwise it is queued or refused. */
+  boolean admitRequest(TransactionRequest.Commit request) {
+    if (startedCount + requests.size() >= maxPendingRequests && !containsRequest(request.id())) {
+      sender.sendUndecided(request, ErrorCode.OVERLOADED);
+      return false;
+    }
+    if (hasCapacity() && (requests.isEmpty() || draining)) {
+      return true;
+    }
+    // A resend replaces the earlier copy and keeps its position.
     requests.put(request.id(), request);
+    return false;
   }
 
   @Nullable TransactionRequest removeRequest(TransactionId id) {
@@ -61,10 +71,6 @@ final class CommitQueue {
 
   boolean containsRequest(TransactionId id) {
     return requests.containsKey(id);
-  }
-
-  int getQueuedCount() {
-    return requests.size();
   }
 
   int getStartedCount() {

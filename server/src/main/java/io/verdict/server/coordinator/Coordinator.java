@@ -153,7 +153,7 @@ public final class Coordinator {
                 message.transactionId().shard() >= 0
                     && message.transactionId().shard() < shardCount,
                 message.transactionId().shard(),
-                leader -> leader.transactions().reportOwner(connection, message, false),
+                leader -> leader.directory().reportOwner(connection, message, false),
                 error -> connection.send(new TransactionOwner(message.requestId(), error, ""))));
     dispatcher.register(
         CommitTransaction.class,

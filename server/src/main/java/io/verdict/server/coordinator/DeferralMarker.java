@@ -71,7 +71,7 @@ final class DeferralMarker {
     Connection connection = request.requester().connection();
     TransactionId id = request.id();
     boolean isStable =
-        request.commit()
+        request instanceof TransactionRequest.Commit
             && decision.isCommitted()
             && replica.isLeader()
             && connection.getPeer().node() == null

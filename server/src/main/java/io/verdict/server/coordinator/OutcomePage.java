@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class OutcomePage {
   static final int SIZE = 1024;
 
-  private static final Decision COMMITTED_AT_UNKNOWN_INDEX = new Decision(null, null, 0);
+  private static final Decision COMMITTED_AT_UNKNOWN_INDEX =
+      new Decision.Commit(Decision.UNKNOWN_INDEX);
 
   private final long pageNumber;
   private final BitSet decided = new BitSet();

@@ -2,8 +2,10 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescription;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.net.Connection;
@@ -28,6 +30,7 @@ final class ProducerDirectory {
   private final ShardStore store;
   private final LeaderLog log;
   private final TransactionManager transactions;
+  private final int maxPendingQueries;
   private int pendingCount;
 
   /**
@@ -39,11 +42,16 @@ final class ProducerDirectory {
       EpochId id, long lastSequence, @Nullable Decision lastDecision, boolean isLastOpen) {}
 
   ProducerDirectory(
-      ShardState state, ShardStore store, LeaderLog log, TransactionManager transactions) {
+      ShardState state,
+      ShardStore store,
+      LeaderLog log,
+      TransactionManager transactions,
+      int maxPendingQueries) {
     this.state = state;
     this.store = store;
     this.log = log;
     this.transactions = transactions;
+    this.maxPendingQueries = maxPendingQueries;
   }
 
   void describeProducers(Connection connection, DescribeProducers message) {
@@ -91,6 +99,32 @@ final class ProducerDirectory {
           connection.send(
               new TransactionalIdResult(message.requestId(), ErrorCode.NONE, id.orElse(null)));
         });
+  }
+
+  /** Reports who opened a transaction's epoch; its absence counts only if {@code confirmed}. */
+  void reportOwner(Connection connection, GetTransactionOwner request, boolean confirmed) {
+    TransactionId id = request.transactionId();
+    long requestId = request.requestId();
+    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
+    if (epoch != null) {
+      connection.send(new TransactionOwner(requestId, ErrorCode.NONE, epoch.getPrincipal()));
+    } else if (store.getPendingQueryCount() + log.getWaitingTaskCount() >= maxPendingQueries) {
+      connection.send(new TransactionOwner(requestId, ErrorCode.OVERLOADED, ""));
+    } else {
+      store.runQuery(
+          schema -> Optional.ofNullable(schema.getClosedEpoch(id.producerId(), id.epoch())),
+          closed -> {
+            ErrorCode error = confirmed ? ErrorCode.UNKNOWN_PRODUCER : log.getResolutionError();
+            if (closed.isPresent()) {
+              connection.send(
+                  new TransactionOwner(requestId, ErrorCode.NONE, closed.get().getPrincipal()));
+            } else if (error != ErrorCode.NONE) {
+              connection.send(new TransactionOwner(requestId, error, ""));
+            } else {
+              log.confirmLeadership(() -> reportOwner(connection, request, true));
+            }
+          });
+    }
   }
 
   private void describeEpoch(

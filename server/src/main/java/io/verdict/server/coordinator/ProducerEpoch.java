@@ -96,12 +96,12 @@ final class ProducerEpoch {
       return decision;
     }
     LogIndexBlock block = partialBlocks.get(LogIndexBlock.getBlockNumber(sequence));
-    return block == null ? decision : new Decision(null, null, block.getLogIndex(sequence));
+    return block == null ? decision : new Decision.Commit(block.getLogIndex(sequence));
   }
 
   /** Returns the decision of the transactions that were undecided when this epoch closed. */
   Decision getFencedDecision() {
-    return new Decision(AbortReason.FENCED, null, closeLogIndex);
+    return new Decision.Abort(AbortReason.FENCED, closeLogIndex);
   }
 
   /** Returns the block that this index filled, which the caller must store, or else null. */

@@ -8,42 +8,49 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 
-/**
- * Someone who waits for a transaction's decision.
- *
- * @param inquiringGroupId the partition that inquired, {@link #CLIENT} or {@link #VERIFIER}
- * @param requestId a verifier's request id
- */
-record Requester(Connection connection, int inquiringGroupId, long requestId) {
-  static final int CLIENT = -1;
-  static final int VERIFIER = -2;
+/** Someone who waits for a transaction's decision. */
+sealed interface Requester {
+  Connection connection();
 
-  Requester(Connection connection, int inquiringGroupId) {
-    this(connection, inquiringGroupId, 0);
-  }
+  void sendDecision(TransactionId id, Decision decision, long logTimeMillis);
 
-  boolean isClient() {
-    return inquiringGroupId == CLIENT;
-  }
+  /** Reports an error, or with NONE an open transaction. */
+  void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis);
 
-  boolean isPartition() {
-    return inquiringGroupId >= 0;
-  }
+  /** A producer or admin client, or a node that acts for one. */
+  record Client(Connection connection) implements Requester {
+    @Override
+    public void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {
+      connection.send(new TransactionStatus(id, ErrorCode.NONE, decision, logTimeMillis));
+    }
 
-  void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {
-    connection.send(
-        switch (inquiringGroupId) {
-          case CLIENT -> new TransactionStatus(id, ErrorCode.NONE, decision, logTimeMillis);
-          case VERIFIER -> new TransactionVerification(requestId, id, ErrorCode.WRITE_REJECTED);
-          default -> new PushOutcome(inquiringGroupId, id, decision.isCommitted());
-        });
-  }
-
-  /** Reports an error, or with NONE an open transaction. A partition is told decisions only. */
-  void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {
-    if (inquiringGroupId == CLIENT) {
+    @Override
+    public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {
       connection.send(new TransactionStatus(id, error, null, logTimeMillis));
-    } else if (inquiringGroupId == VERIFIER) {
+    }
+  }
+
+  /** The leader of a partition that holds the transaction's records. */
+  record Partition(Connection connection, int groupId) implements Requester {
+    @Override
+    public void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {
+      connection.send(new PushOutcome(groupId, id, decision.isCommitted()));
+    }
+
+    /** Sends nothing, since a partition repeats its inquiry until it has a decision. */
+    @Override
+    public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {}
+  }
+
+  /** A broker that asks whether the transaction may still be written to. */
+  record Verifier(Connection connection, long requestId) implements Requester {
+    @Override
+    public void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {
+      connection.send(new TransactionVerification(requestId, id, ErrorCode.WRITE_REJECTED));
+    }
+
+    @Override
+    public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {
       connection.send(new TransactionVerification(requestId, id, error));
     }
   }

@@ -26,8 +26,11 @@ record ShardLeader(
     LeaderLog log = new LeaderLog(replica, context, config, state);
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
+    DecisionSender sender =
+        new DecisionSender(state, store, brokers, deferralMarker, context.metrics());
     TransactionManager transactions =
-        new TransactionManager(state, store, log, keys, brokers, deferralMarker, context, config);
+        new TransactionManager(
+            state, store, log, sender, config.maxPendingRequests(), keys, context);
     EpochEvictor evictor = new EpochEvictor(state, log, context.cluster(), context.loop(), config);
     return new ShardLeader(
         log,
@@ -44,7 +47,7 @@ record ShardLeader(
             config),
         propagator,
         evictor,
-        new ProducerDirectory(state, store, log, transactions),
+        new ProducerDirectory(state, store, log, transactions, config.maxPendingRequests()),
         new DecisionReader(state, store, log));
   }
 

@@ -146,7 +146,7 @@ final class ShardState {
 
   private void applyRecord(long index, StateRecord record, long previousLogTimeMillis) {
     if (record instanceof StateRecord.Commit commit) {
-      applyDecision(commit.transactionId(), new Decision(null, null, index));
+      applyDecision(commit.transactionId(), new Decision.Commit(index));
       String key = commit.idempotencyKey();
       if (key != null) {
         keyRate.countKey();
@@ -154,7 +154,8 @@ final class ShardState {
             key, new KeyRecord.Committed(commit.transactionId(), index, false), getLogTimeMillis());
       }
     } else if (record instanceof StateRecord.Abort abort) {
-      applyDecision(abort.transactionId(), new Decision(abort.reason(), abort.keyWinner(), index));
+      applyDecision(
+          abort.transactionId(), new Decision.Abort(abort.reason(), abort.keyWinner(), index));
     } else if (record instanceof StateRecord.CloseKey close) {
       store.putPermanentKey(close.key(), new KeyRecord.Closed(close.handleHorizonMillis(), index));
     } else if (record instanceof StateRecord.RetainKey retain) {

@@ -102,7 +102,7 @@ final class Timeline {
    * Returns whether {@code decision} is only the presumed abort with which a loss closed an epoch.
    */
   boolean isPresumedByLoss(Decision decision) {
-    return decision.abortReason() == AbortReason.FENCED
+    return decision.isAbortedFor(AbortReason.FENCED)
         && losses.stream().anyMatch(loss -> loss.logIndex() == decision.logIndex());
   }
 

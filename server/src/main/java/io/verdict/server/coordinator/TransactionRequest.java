@@ -12,7 +12,6 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.AbortReason;
-import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.Shards;
@@ -20,32 +19,78 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.security.Authorizer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A commit, an abort, or a read of a transaction's decision; the last is neither of the others.
- *
- * @param abortReason not null for an abort
- */
-record TransactionRequest(
-    Requester requester,
-    TransactionId id,
-    boolean commit,
-    @Nullable AbortReason abortReason,
-    @Nullable String idempotencyKey,
-    int[] participantGroupIds,
-    @Nullable KeyAge keyAge) {
-  private static final int[] NO_PARTICIPANTS = {};
+/** A request that a shard answers with a transaction's decision. */
+sealed interface TransactionRequest {
+  Requester requester();
 
-  /** Beyond this backlog of the store, a status omits the log index instead of adding to it. */
-  private static final int MAX_PENDING_INDEX_QUERIES = 200_000;
+  TransactionId id();
 
-  private TransactionRequest(
+  /** The partitions to which the decision is pushed, as far as the requester knows them. */
+  int[] participantGroupIds();
+
+  /** Returns whether the components that are particular to this kind of request are valid. */
+  boolean hasValidArguments(int shardCount);
+
+  /** Returns the permission that others than the owner need, or null if none suffices. */
+  @Nullable Operation getRequiredOperation();
+
+  /** Commits the transaction, unless it is decided. */
+  record Commit(
       Requester requester,
       TransactionId id,
-      boolean commit,
-      @Nullable AbortReason abortReason,
+      int[] participantGroupIds,
       @Nullable String idempotencyKey,
-      int[] participantGroupIds) {
-    this(requester, id, commit, abortReason, idempotencyKey, participantGroupIds, null);
+      @Nullable KeyAge keyAge)
+      implements TransactionRequest {
+    /** Returns whether a node commits for a Kafka producer, which names no participants. */
+    boolean isDelegated() {
+      return participantGroupIds.length == 0 && requester.connection().getPeer().node() != null;
+    }
+
+    @Override
+    public boolean hasValidArguments(int shardCount) {
+      return idempotencyKey == null
+          || (Limits.isValidKey(idempotencyKey)
+              && Shards.getKeyShard(idempotencyKey, shardCount) == id.shard());
+    }
+
+    @Override
+    public @Nullable Operation getRequiredOperation() {
+      return null;
+    }
+  }
+
+  /** Aborts the transaction, unless it is decided. */
+  record Abort(Requester requester, TransactionId id, int[] participantGroupIds, AbortReason reason)
+      implements TransactionRequest {
+    @Override
+    public boolean hasValidArguments(int shardCount) {
+      // These reasons are statements about a key, which only the shard can make.
+      return reason != AbortReason.DUPLICATE_KEY && reason != AbortReason.KEY_CLOSED;
+    }
+
+    @Override
+    public @Nullable Operation getRequiredOperation() {
+      return reason == AbortReason.RESOLVED ? Operation.RESOLVE : null;
+    }
+  }
+
+  /** Decides nothing. */
+  record Query(Requester requester, TransactionId id) implements TransactionRequest {
+    @Override
+    public int[] participantGroupIds() {
+      return new int[0];
+    }
+
+    @Override
+    public boolean hasValidArguments(int shardCount) {
+      return true;
+    }
+
+    @Override
+    public Operation getRequiredOperation() {
+      return Operation.DESCRIBE;
+    }
   }
 
   static TransactionRequest fromMessage(Connection connection, CommitTransaction message) {
@@ -54,121 +99,64 @@ record TransactionRequest(
 
   static TransactionRequest fromCommit(
       Connection connection, CommitTransaction message, @Nullable KeyAge keyAge) {
-    return new TransactionRequest(
-        new Requester(connection, Requester.CLIENT),
+    return new Commit(
+        new Requester.Client(connection),
         message.transactionId(),
-        true,
-        null,
-        message.idempotencyKey(),
         message.participantGroupIds(),
+        message.idempotencyKey(),
         keyAge);
   }
 
   static TransactionRequest fromMessage(Connection connection, AbortTransaction message) {
-    return new TransactionRequest(
-        new Requester(connection, Requester.CLIENT),
+    return new Abort(
+        new Requester.Client(connection),
         message.transactionId(),
-        false,
-        message.reason(),
-        null,
-        message.participantGroupIds());
+        message.participantGroupIds(),
+        message.reason());
   }
 
   static TransactionRequest fromMessage(Connection connection, GetTransactionStatus message) {
-    return new TransactionRequest(
-        new Requester(connection, Requester.CLIENT),
-        message.transactionId(),
-        false,
-        null,
-        null,
-        NO_PARTICIPANTS);
+    return new Query(new Requester.Client(connection), message.transactionId());
   }
 
   static TransactionRequest fromMessage(Connection connection, InquireOutcome message) {
-    return new TransactionRequest(
-        new Requester(connection, message.groupId()),
-        message.transactionId(),
-        false,
-        message.abortReason(),
-        null,
-        NO_PARTICIPANTS);
+    Requester partition = new Requester.Partition(connection, message.groupId());
+    AbortReason reason = message.abortReason();
+    return reason == null
+        ? new Query(partition, message.transactionId())
+        : new Abort(partition, message.transactionId(), new int[0], reason);
   }
 
   static TransactionRequest fromMessage(Connection connection, VerifyTransaction message) {
-    return new TransactionRequest(
-        new Requester(connection, Requester.VERIFIER, message.requestId()),
-        message.transactionId(),
-        false,
-        null,
-        null,
-        NO_PARTICIPANTS);
-  }
-
-  /** Returns whether a node commits for a Kafka producer, which names no participants. */
-  boolean isDelegatedCommit() {
-    return commit
-        && participantGroupIds.length == 0
-        && requester.connection().getPeer().node() != null;
-  }
-
-  /** Answers with an earlier decision. Only a client's status request waits for its log index. */
-  void sendDecision(Decision decision, ShardStore store, long logTimeMillis) {
-    boolean isStatus =
-        requester.inquiringGroupId() == Requester.CLIENT && !commit && abortReason == null;
-    if (isStatus
-        && decision.logIndex() == 0
-        && store.getPendingQueryCount() < MAX_PENDING_INDEX_QUERIES) {
-      store.runQuery(
-          schema -> schema.getLogIndex(id),
-          logIndex ->
-              requester.sendDecision(
-                  id,
-                  new Decision(decision.abortReason(), decision.keyWinner(), logIndex),
-                  logTimeMillis));
-    } else {
-      requester.sendDecision(id, decision, logTimeMillis);
-    }
-  }
-
-  TransactionRequest toAbort(AbortReason reason) {
-    return new TransactionRequest(requester, id, false, reason, null, participantGroupIds);
+    return new Query(
+        new Requester.Verifier(connection, message.requestId()), message.transactionId());
   }
 
   /** Returns why this request is invalid in any state, or NONE. */
-  ErrorCode getValidationError(int shardCount) {
-    if (participantGroupIds.length > Limits.MAX_PARTITIONS_PER_TRANSACTION) {
+  default ErrorCode getValidationError(int shardCount) {
+    if (participantGroupIds().length > Limits.MAX_PARTITIONS_PER_TRANSACTION) {
       return ErrorCode.LIMIT_EXCEEDED;
     }
-    for (int groupId : participantGroupIds) {
+    for (int groupId : participantGroupIds()) {
       if (!GroupIds.isPartition(groupId)) {
         return ErrorCode.INVALID_REQUEST;
       }
     }
-    boolean validId = id.shard() >= 0 && id.shard() < shardCount && id.sequence() >= 0;
-    boolean validKey =
-        idempotencyKey == null
-            || (Limits.isValidKey(idempotencyKey)
-                && Shards.getKeyShard(idempotencyKey, shardCount) == id.shard());
-    // These reasons are statements about a key, which only the shard can make.
-    boolean validReason =
-        abortReason != AbortReason.DUPLICATE_KEY && abortReason != AbortReason.KEY_CLOSED;
-    return validId && validKey && validReason ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST;
+    boolean validId = id().shard() >= 0 && id().shard() < shardCount && id().sequence() >= 0;
+    return validId && hasValidArguments(shardCount) ? ErrorCode.NONE : ErrorCode.INVALID_REQUEST;
   }
 
   /** Returns NONE if the requester may make this request about a transaction of {@code owner}. */
-  ErrorCode getAccessError(String owner, Authorizer authorizer) {
-    Peer peer = requester.connection().getPeer();
+  default ErrorCode getAccessError(String owner, Authorizer authorizer) {
+    Peer peer = requester().connection().getPeer();
     // A node acts for a partition, or for a client that it has authorized itself.
     if (peer.node() != null || peer.principal().equals(owner)) {
       return ErrorCode.NONE;
     }
-    if (commit || (abortReason != null && abortReason != AbortReason.RESOLVED)) {
-      return ErrorCode.NOT_AUTHORIZED;
-    }
-    return authorizer.authorizeRequest(
-        peer.principal(),
-        abortReason == null ? Operation.DESCRIBE : Operation.RESOLVE,
-        ResourceType.TRANSACTION_OWNER,
-        owner);
+    Operation operation = getRequiredOperation();
+    return operation == null
+        ? ErrorCode.NOT_AUTHORIZED
+        : authorizer.authorizeRequest(
+            peer.principal(), operation, ResourceType.TRANSACTION_OWNER, owner);
   }
 }

@@ -18,7 +18,7 @@ final class GroupConflicts {
   private static final int MAX_RESOURCE_COUNT = 100_000;
 
   /** A member, by its instance id if it is static and else by its member id. */
-  record MemberKey(String groupId, String name) {}
+  record MemberKey(String consumerGroupId, String name) {}
 
   /** Makes the client repeat its request, which then has a later bound. */
   static final class ConflictException extends CoordinatorLoadInProgressException {

@@ -3,8 +3,8 @@ package io.verdict.server.health;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.verdict.client.ClusterStatus;
-import io.verdict.client.HealthQueries;
 import io.verdict.client.OpenTransaction;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.PastedText;
 import io.verdict.protocol.message.BrokerMessage;
@@ -44,9 +44,9 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
   private CompletableFuture<Node> queryNode(ClusterStatus cluster, int nodeId) {
     CompletableFuture<Optional<NodeHealth>> healthResponse =
         cluster.clusterVersion() >= Versions.V2
-            ? limitWait(new HealthQueries(admin).getNodeHealth(nodeId))
+            ? limitWait(new ToolRequests(admin).getNodeHealth(nodeId))
             : completedFuture(Optional.empty());
-    return limitWait(admin.getNodeStatusAsync(nodeId))
+    return limitWait(new ToolRequests(admin).getNodeStatusAsync(nodeId))
         .thenCombine(
             healthResponse,
             (status, health) -> new Node(nodeId, status.orElse(null), health.orElse(null)));
@@ -59,7 +59,7 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
         reports.addAll(node.health().blockers());
       }
     }
-    return new HealthQueries(admin)
+    return new ToolRequests(admin)
         .mergeOpenTransactions(reports)
         .thenCompose(
             transactions ->
@@ -69,7 +69,7 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
 
   private CompletableFuture<Blocker> findOwner(OpenTransaction transaction) {
     TransactionHandle handle = transaction.handle();
-    return limitWait(new HealthQueries(admin).findTransactionalId(handle))
+    return limitWait(new ToolRequests(admin).findTransactionalId(handle))
         .thenCombine(
             limitWait(admin.getOwnerAsync(handle)),
             (transactionalId, principal) ->

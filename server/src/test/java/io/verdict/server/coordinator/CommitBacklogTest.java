@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
@@ -52,7 +53,7 @@ class CommitBacklogTest extends CoordinatorFixture {
         response -> response instanceof KeyStatus status && status.state() == KeyState.CLOSED);
     assertAnsweredEarly(
         responses, response -> response instanceof KeyStatus status && status.requestId() == 2);
-    assertThat(getStatus(createId(0, lastIndex)).decision().abortReason())
+    assertThat(assertAborted(getStatus(createId(0, lastIndex)).decision()).reason())
         .isEqualTo(AbortReason.KEY_CLOSED);
     assertThat(countCommitted(responses)).isEqualTo(BACKLOG_COUNT - 1);
   }
@@ -72,7 +73,8 @@ class CommitBacklogTest extends CoordinatorFixture {
           response ->
               response instanceof TransactionStatus status && status.transactionId().equals(id));
     }
-    assertThat(getStatus(resolvedId).decision().abortReason()).isEqualTo(AbortReason.RESOLVED);
+    assertThat(assertAborted(getStatus(resolvedId).decision()).reason())
+        .isEqualTo(AbortReason.RESOLVED);
     assertThat(countCommitted(responses)).isEqualTo(BACKLOG_COUNT - 1);
   }
 

@@ -216,8 +216,7 @@ class CoordinatorRandomizedTest {
   private void recordDecision(TransactionStatus status) {
     TransactionId id = status.transactionId();
     assertThat(status.decision()).as("%s", status).isNotNull();
-    Decision decision =
-        new Decision(status.decision().abortReason(), status.decision().keyWinner(), 0);
+    Decision decision = status.decision().withLogIndex(Decision.UNKNOWN_INDEX);
     assertThat(decisions.computeIfAbsent(id, unused -> decision)).as("%s", id).isEqualTo(decision);
     String key = keysByTransaction.get(id);
     if (decision.isCommitted()) {
@@ -225,8 +224,9 @@ class CoordinatorRandomizedTest {
       if (key != null) {
         recordKeyWinner(key, id);
       }
-    } else if (decision.keyWinner() != null || decision.abortReason() == AbortReason.KEY_CLOSED) {
-      recordKeyWinner(key, decision.keyWinner());
+    } else if (decision instanceof Decision.Abort abort
+        && (abort.keyWinner() != null || abort.reason() == AbortReason.KEY_CLOSED)) {
+      recordKeyWinner(key, abort.keyWinner());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -34,8 +35,8 @@ class IdempotencyKeyTest extends CoordinatorFixture {
 
     Decision duplicate = commitTransaction(createId(openProducer("checkout-2"), KEY_SHARD, 0), KEY);
 
-    assertThat(duplicate.abortReason()).isEqualTo(AbortReason.DUPLICATE_KEY);
-    assertThat(duplicate.keyWinner()).isEqualTo(winner);
+    assertThat(assertAborted(duplicate).reason()).isEqualTo(AbortReason.DUPLICATE_KEY);
+    assertThat(assertAborted(duplicate).keyWinner()).isEqualTo(winner);
     assertThat(lookupKey().logIndex()).isEqualTo(logIndex);
   }
 
@@ -50,8 +51,10 @@ class IdempotencyKeyTest extends CoordinatorFixture {
             new ResolveKey(1, KEY, ResolveKey.NO_HANDLE));
 
     assertThat(responses)
-        .extracting(status -> status.decision().abortReason())
-        .containsExactly(null, AbortReason.DUPLICATE_KEY);
+        .extracting(status -> status.decision().withLogIndex(1))
+        .containsExactly(
+            new Decision.Commit(1),
+            new Decision.Abort(AbortReason.DUPLICATE_KEY, createId(KEY_SHARD, 0), 1));
     assertThat(client.getReceived(KeyStatus.class))
         .extracting(KeyStatus::winner)
         .containsExactly(createId(KEY_SHARD, 0));
@@ -96,7 +99,7 @@ class IdempotencyKeyTest extends CoordinatorFixture {
 
     assertThat(resolveKey(0).state()).isEqualTo(KeyState.CLOSED);
 
-    assertThat(waitForDecision(first).abortReason()).isEqualTo(AbortReason.KEY_CLOSED);
+    assertThat(assertAborted(waitForDecision(first)).reason()).isEqualTo(AbortReason.KEY_CLOSED);
   }
 
   @Test
@@ -116,7 +119,7 @@ class IdempotencyKeyTest extends CoordinatorFixture {
         createCommit(rival, key),
         new CloseProducer(producer.producerId(), producer.epoch()));
 
-    assertThat(getStatus(createId(HOME_SHARD, 0)).decision().abortReason())
+    assertThat(assertAborted(getStatus(createId(HOME_SHARD, 0)).decision()).reason())
         .isEqualTo(AbortReason.FENCED);
     assertThat(getStatus(rival).decision().isCommitted()).isTrue();
   }
@@ -169,7 +172,7 @@ class IdempotencyKeyTest extends CoordinatorFixture {
     simulator.runFor(EXPIRY_DELAY);
 
     assertThat(resolveKey(handleTimeMillis).state()).isEqualTo(KeyState.CLOSED);
-    assertThat(commitTransaction(createId(KEY_SHARD, 0), KEY).abortReason())
+    assertThat(assertAborted(commitTransaction(createId(KEY_SHARD, 0), KEY)).reason())
         .isEqualTo(AbortReason.KEY_CLOSED);
   }
 

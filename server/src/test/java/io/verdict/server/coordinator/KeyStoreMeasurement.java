@@ -203,8 +203,12 @@ class KeyStoreMeasurement {
           .commitTransaction(id, key)
           .thenAccept(
               status -> {
-                assertThat(status.decision().abortReason())
-                    .isEqualTo(duplicate ? AbortReason.DUPLICATE_KEY : null);
+                assertThat(status.decision())
+                    .matches(
+                        decision ->
+                            duplicate
+                                ? decision.isAbortedFor(AbortReason.DUPLICATE_KEY)
+                                : decision.isCommitted());
                 latencies.recordValue(NANOSECONDS.toMicros(System.nanoTime() - intendedNanos));
                 if (latencies.getTotalCount() == commitCount) {
                   result.complete(latencies);

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.transaction.AbortReason;
@@ -46,7 +47,8 @@ class LogIndexTest extends CoordinatorFixture {
     decideTransactions(4 * OutcomePage.SIZE);
     simulator.runFor(Duration.ofSeconds(10));
 
-    assertThat(getStatus(createId(0, 1)).decision()).isEqualTo(new Decision(null, null, 0));
+    assertThat(getStatus(createId(0, 1)).decision())
+        .isEqualTo(new Decision.Commit(Decision.UNKNOWN_INDEX));
     assertThat(getStatus(createId(0, 0)).decision().logIndex()).as("an abort").isPositive();
   }
 
@@ -58,7 +60,7 @@ class LogIndexTest extends CoordinatorFixture {
 
     Decision fenced = getStatus(createId(0, 1)).decision();
 
-    assertThat(fenced.abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(assertAborted(fenced).reason()).isEqualTo(AbortReason.FENCED);
     assertThat(fenced.logIndex()).isStrictlyBetween(earlierIndex, laterIndex);
   }
 

@@ -122,12 +122,18 @@ class OutcomeStorageTest {
                           .getDecision(id)
                           .map(
                               decision ->
-                                  decision.isCommitted() ? new Decision(null, null, 0) : decision))
+                                  decision.isCommitted()
+                                      ? new Decision.Commit(Decision.UNKNOWN_INDEX)
+                                      : decision))
                   .as("%s", id)
                   .contains(expected));
       for (TransactionId id : skippedIds) {
         boolean open = replica.state.getOpenEpoch(id.producerId(), id.epoch()) != null;
-        assertThat(replica.getDecision(id).map(Decision::abortReason).orElse(null))
+        assertThat(
+                replica
+                    .getDecision(id)
+                    .map(decision -> Decisions.assertAborted(decision).reason())
+                    .orElse(null))
             .as("%s", id)
             .isEqualTo(open ? null : AbortReason.FENCED);
       }
@@ -190,14 +196,14 @@ class OutcomeStorageTest {
     long index = entries.size() + 1L;
     if (random.nextInt(20) > 0) {
       appendEntry(new StateRecord.Commit(id, null));
-      model.put(id, new Decision(null, null, 0));
+      model.put(id, new Decision.Commit(Decision.UNKNOWN_INDEX));
     } else {
       List<AbortReason> reasons = List.of(AbortReason.values());
       AbortReason reason = reasons.get(random.nextInt(reasons.size()));
       TransactionId winner =
           reason == AbortReason.DUPLICATE_KEY ? new TransactionId(9, 9, 0, index) : null;
       appendEntry(new StateRecord.Abort(id, reason, winner));
-      model.put(id, new Decision(reason, winner, index));
+      model.put(id, new Decision.Abort(reason, winner, index));
     }
   }
 

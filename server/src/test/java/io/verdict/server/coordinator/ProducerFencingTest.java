@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -42,7 +43,7 @@ class ProducerFencingTest extends CoordinatorFixture {
     assertThat(successor.producerId()).isNotEqualTo(producer.producerId());
     assertThat(successor.epoch()).isEqualTo(producer.epoch() + 1);
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      assertThat(commitTransaction(createId(shard, 0), null).abortReason())
+      assertThat(assertAborted(commitTransaction(createId(shard, 0), null)).reason())
           .isEqualTo(AbortReason.FENCED);
       assertThat(resolveTransaction(createId(shard, 1)).isCommitted()).isTrue();
       assertThat(commitTransaction(createId(successor, shard, 0), null).isCommitted()).isTrue();
@@ -76,7 +77,8 @@ class ProducerFencingTest extends CoordinatorFixture {
     TransactionId loserId =
         new TransactionId(
             producerIdsByEpoch.get(winner.epoch() - 1), winner.epoch() - 1, OTHER_SHARD, 0);
-    assertThat(commitTransaction(loserId, null).abortReason()).isEqualTo(AbortReason.FENCED);
+    assertThat(assertAborted(commitTransaction(loserId, null)).reason())
+        .isEqualTo(AbortReason.FENCED);
     assertThat(commitTransaction(createId(winner, OTHER_SHARD, 0), null).isCommitted()).isTrue();
   }
 
@@ -115,7 +117,7 @@ class ProducerFencingTest extends CoordinatorFixture {
     simulator.getNetwork().setInterceptor((source, target, message) -> 0);
 
     assertThat(checkProducer(broker).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
-    assertThat(commitTransaction(createId(OTHER_SHARD, 0), null).abortReason())
+    assertThat(assertAborted(commitTransaction(createId(OTHER_SHARD, 0), null)).reason())
         .isEqualTo(AbortReason.FENCED);
   }
 
@@ -143,7 +145,7 @@ class ProducerFencingTest extends CoordinatorFixture {
 
     assertThat(checkProducer(broker).error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
     assertThat(resolveTransaction(createId(OTHER_SHARD, 0)).isCommitted()).isTrue();
-    assertThat(commitTransaction(createId(OTHER_SHARD, 1), null).abortReason())
+    assertThat(assertAborted(commitTransaction(createId(OTHER_SHARD, 1), null)).reason())
         .isEqualTo(AbortReason.FENCED);
     assertThat(reopenProducer().epoch()).isEqualTo(producer.epoch() + 1);
     assertThat(reopenProducer().error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
@@ -182,14 +184,14 @@ class ProducerFencingTest extends CoordinatorFixture {
   @Test
   void sparseSequencesCloseTheirEpochAndKeepTheirOutcomes() {
     List<TransactionId> ids =
-        LongStream.rangeClosed(0, TransactionManager.MAX_PARTIAL_PAGES_PER_EPOCH)
+        LongStream.rangeClosed(0, TransactionDecider.MAX_PARTIAL_PAGES_PER_EPOCH)
             .mapToObj(number -> createId(OTHER_SHARD, Long.MAX_VALUE - (number << 40)))
             .toList();
 
     assertThat(runConcurrently(ids, id -> client.client().commitTransaction(id, null)))
         .allMatch(Decision::isCommitted);
 
-    assertThat(commitTransaction(createId(OTHER_SHARD, 0), null).abortReason())
+    assertThat(assertAborted(commitTransaction(createId(OTHER_SHARD, 0), null)).reason())
         .isEqualTo(AbortReason.FENCED);
     assertThat(runConcurrently(ids, client.client()::resolveTransaction))
         .allMatch(Decision::isCommitted);
@@ -272,7 +274,7 @@ class ProducerFencingTest extends CoordinatorFixture {
     assertThat(commitTransaction(createId(0, 1), null).isCommitted()).isTrue();
     OpenProducerResponse evicted = closed.get(0);
     assertThat(getStatus(createId(evicted, 0, 0)).decision().isCommitted()).isTrue();
-    assertThat(commitTransaction(createId(evicted, 0, 1), null).abortReason())
+    assertThat(assertAborted(commitTransaction(createId(evicted, 0, 1), null)).reason())
         .isEqualTo(AbortReason.FENCED);
     String transactionalId = "large-" + large.indexOf(evicted);
     OpenProducerResponse reopened =

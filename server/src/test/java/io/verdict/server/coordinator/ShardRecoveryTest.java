@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -50,7 +51,7 @@ class ShardRecoveryTest extends CoordinatorFixture {
     cluster.restartAllAfterPowerLoss();
     OpenProducerResponse successor = openProducer(replacedId);
     assertCommitsOnEveryShard(successor);
-    assertThat(commitTransaction(createId(opened.get(1), 0, 1), null).abortReason())
+    assertThat(assertAborted(commitTransaction(createId(opened.get(1), 0, 1), null)).reason())
         .isEqualTo(AbortReason.FENCED);
   }
 

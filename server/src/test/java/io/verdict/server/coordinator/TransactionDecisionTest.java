@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
@@ -54,7 +55,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
     simulator.runFor(Duration.ofMillis(100));
 
     Decision resolved = resolveTransaction(id);
-    assertThat(resolved.abortReason()).isEqualTo(AbortReason.RESOLVED);
+    assertThat(assertAborted(resolved).reason()).isEqualTo(AbortReason.RESOLVED);
     assertThat(owner.getReceived(TransactionStatus.class)).isEmpty();
 
     simulator.runFor(Duration.ofSeconds(1));
@@ -115,7 +116,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
     assertThat(responses)
         .extracting(TransactionStatus::decision)
         .containsExactly(
-            new Decision(null, null, index), new Decision(AbortReason.REQUESTED, null, index));
+            new Decision.Commit(index), new Decision.Abort(AbortReason.REQUESTED, index));
   }
 
   @Test
@@ -154,7 +155,8 @@ class TransactionDecisionTest extends CoordinatorFixture {
     assertThat(broker.getReceived(PushOutcome.class))
         .containsExactly(
             new PushOutcome(groupId, expired, false), new PushOutcome(groupId, committed, true));
-    assertThat(commitTransaction(expired, null).abortReason()).isEqualTo(AbortReason.TIMED_OUT);
+    assertThat(assertAborted(commitTransaction(expired, null)).reason())
+        .isEqualTo(AbortReason.TIMED_OUT);
   }
 
   @Test
@@ -224,7 +226,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
     assertThat(responses)
         .extracting(TransactionStatus::error)
         .containsExactly(ErrorCode.OVERLOADED, ErrorCode.NONE, ErrorCode.NONE, ErrorCode.NONE);
-    assertThat(responses.get(3).decision().abortReason()).isEqualTo(AbortReason.RESOLVED);
+    assertThat(assertAborted(responses.get(3).decision()).reason()).isEqualTo(AbortReason.RESOLVED);
   }
 
   @Test
@@ -241,7 +243,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
     assertThat(exchangeMessages(0, TransactionStatus.class, createCommit(id, null)))
         .extracting(TransactionStatus::error)
         .containsExactly(ErrorCode.DISK_FULL);
-    assertThat(resolveTransaction(id).abortReason()).isEqualTo(AbortReason.RESOLVED);
+    assertThat(assertAborted(resolveTransaction(id)).reason()).isEqualTo(AbortReason.RESOLVED);
   }
 
   @Test
@@ -303,7 +305,7 @@ class TransactionDecisionTest extends CoordinatorFixture {
     assertThat(ids)
         .allMatch(
             id -> decisions.get((int) id.sequence()).isCommitted() == (id.sequence() % 7 != 3));
-    assertThat(commitTransaction(createId(KEY_SHARD, ids.size()), KEY).keyWinner())
+    assertThat(assertAborted(commitTransaction(createId(KEY_SHARD, ids.size()), KEY)).keyWinner())
         .isEqualTo(ids.get(0));
     assertThat(wiped.isLeader(KEY_SHARD)).isTrue();
   }

@@ -91,7 +91,7 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       sendError(request, Errors.INVALID_TXN_STATE);
     } else if (isResumed(request)) {
       reportOutcome(request, data, decision);
-    } else if (decision.abortReason() == AbortReason.FENCED) {
+    } else if (decision.isAbortedFor(AbortReason.FENCED)) {
       reopenClosedEpoch(request, data);
     } else if (!decision.isCommitted() && data.committed()) {
       sendError(request, Errors.TRANSACTION_ABORTABLE);
@@ -108,7 +108,7 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
 
   /** The response cannot carry a next epoch, so the client must initialize before it continues. */
   private void reportOutcome(KafkaRequest request, EndTxnRequestData data, Decision decision) {
-    if (decision.abortReason() == AbortReason.FENCED) {
+    if (decision.isAbortedFor(AbortReason.FENCED)) {
       sendError(request, Errors.PRODUCER_FENCED);
     } else if (decision.isCommitted() != data.committed()) {
       sendError(request, Errors.INVALID_TXN_STATE);

@@ -1,0 +1,86 @@
+package io.verdict.client;
+
+import io.verdict.protocol.message.AuditMessage;
+import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.ControllerMessage.AccessDescription;
+import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.message.NodeMessage;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The requests of Verdict's own tools, such as {@code verdict audit}, {@code health} and {@code
+ * recover}. They use wire records, and are not an API for applications.
+ */
+public record ToolRequests(VerdictAdmin admin) {
+  /** Asks one node for its status, which includes its process's CPU time. */
+  public NodeMessage.NodeStatus getNodeStatus(int nodeId) {
+    return admin.awaitCall(() -> getNodeStatusAsync(nodeId));
+  }
+
+  /** The asynchronous form of {@link #getNodeStatus}. */
+  public CompletableFuture<NodeMessage.NodeStatus> getNodeStatusAsync(int nodeId) {
+    return admin.startCall((calls, call) -> calls.getNodeStatus(call, nodeId));
+  }
+
+  /** Returns the ACLs and SCRAM users, which {@link VerdictAdmin#performOperation} changes. */
+  public AccessDescription describeAccess() {
+    return admin.awaitCall(() -> admin.startCall(AdminCalls::describeAccess));
+  }
+
+  /**
+   * One step of {@code verdict recover}: returns the groups of one node that have lost a majority
+   * of their disks. With {@code apply} they continue without them, which may lose committed data.
+   *
+   * @param directoryIds the directory id in the status of each running node
+   */
+  public List<NodeMessage.GroupWithoutMajority> recoverGroups(
+      int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+    Map<Integer, Long> copy = new TreeMap<>(directoryIds);
+    return admin.awaitCall(
+        () -> admin.startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, apply)));
+  }
+
+  /**
+   * One step of {@code verdict audit}: returns a page of the writes and markers in one replica of a
+   * partition. It needs READ on the cluster.
+   */
+  public AuditMessage.MarkerPage readMarkers(int nodeId, int groupId, long firstIndex) {
+    return admin.awaitCall(
+        () ->
+            admin.startCall((calls, call) -> calls.readMarkers(call, nodeId, groupId, firstIndex)));
+  }
+
+  /**
+   * One step of {@code verdict audit}: returns the states of up to 1,024 transactions of {@code
+   * shard}, in the order of {@code ids}. It needs READ on the cluster.
+   */
+  public List<AuditMessage.State> readDecisions(int shard, List<TransactionId> ids) {
+    List<TransactionId> copy = List.copyOf(ids);
+    return admin.awaitCall(
+        () -> admin.startCall((calls, call) -> calls.readDecisions(call, shard, copy)));
+  }
+
+  /** Asks one node what it observes. It needs cluster version 2. */
+  public CompletableFuture<NodeHealth> getNodeHealth(int nodeId) {
+    return admin.startCall((calls, call) -> calls.getNodeHealth(call, nodeId));
+  }
+
+  /** Returns the transactional id of a transaction's producer. It needs DESCRIBE on the cluster. */
+  public CompletableFuture<Optional<String>> findTransactionalId(TransactionHandle handle) {
+    return admin.startCall((calls, call) -> calls.findTransactionalId(call, handle));
+  }
+
+  /** Merges partition leaders' reports by transaction, oldest first. */
+  public CompletableFuture<List<OpenTransaction>> mergeOpenTransactions(
+      List<BrokerMessage.OpenTransaction> reports) {
+    List<BrokerMessage.OpenTransaction> copy = new ArrayList<>(reports);
+    return admin.startCall((calls, call) -> call.complete(calls.mergeOpenTransactions(copy)));
+  }
+}
