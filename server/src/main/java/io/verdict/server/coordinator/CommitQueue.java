@@ -24,7 +24,7 @@ final class CommitQueue {
 
   private final EventLoop loop;
   private final LeaderLog log;
-  private final DecisionSender sender;
+  private final DecisionResponder responder;
   private final int maxPendingRequests;
   private final Consumer<TransactionRequest> requestHandler;
   private final Map<TransactionId, TransactionRequest> requests = new LinkedHashMap<>();
@@ -39,12 +39,12 @@ final class CommitQueue {
   CommitQueue(
       EventLoop loop,
       LeaderLog log,
-      DecisionSender sender,
+      DecisionResponder responder,
       int maxPendingRequests,
       Consumer<TransactionRequest> requestHandler) {
     this.loop = loop;
     this.log = log;
-    this.sender = sender;
+    this.responder = responder;
     this.maxPendingRequests = maxPendingRequests;
     this.requestHandler = requestHandler;
     maxReadCount = Math.max(1, maxPendingRequests / READ_LIMIT_DIVISOR);
@@ -54,7 +54,7 @@ final class CommitQueue {
   /** Returns whether {@code request} may start now. Otherwise it is queued or refused. */
   boolean admitRequest(TransactionRequest.Commit request) {
     if (startedCount + requests.size() >= maxPendingRequests && !containsRequest(request.id())) {
-      sender.sendUndecided(request, ErrorCode.OVERLOADED);
+      responder.sendUndecided(request, ErrorCode.OVERLOADED);
       return false;
     }
     if (hasCapacity() && (requests.isEmpty() || draining)) {

@@ -93,7 +93,7 @@ final class Shard implements StateMachine {
             && request.getAccessError(epoch.getPrincipal(), context.authorizer()) == ErrorCode.NONE;
     Decision decision = epoch != null && readable ? epoch.getHeapDecision(id.sequence()) : null;
     if (decision != null) {
-      DecisionSender.sendAppliedDecision(request, decision, store, getLogTimeMillis());
+      DecisionResponder.sendAppliedDecision(request, decision, store, getLogTimeMillis());
     } else {
       request.requester().sendUndecided(id, ErrorCode.NOT_LEADER, getLogTimeMillis());
     }

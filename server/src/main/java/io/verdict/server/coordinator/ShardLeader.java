@@ -26,11 +26,11 @@ record ShardLeader(
     LeaderLog log = new LeaderLog(replica, context, config, state);
     KeyManager keys = new KeyManager(state, store, log, config);
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
-    DecisionSender sender =
-        new DecisionSender(state, store, brokers, deferralMarker, context.metrics());
+    DecisionResponder responder =
+        new DecisionResponder(state, store, brokers, deferralMarker, context.metrics());
     TransactionManager transactions =
         new TransactionManager(
-            state, store, log, sender, config.maxPendingRequests(), keys, context);
+            state, store, log, responder, config.maxPendingRequests(), keys, context);
     EpochEvictor evictor = new EpochEvictor(state, log, context.cluster(), context.loop(), config);
     return new ShardLeader(
         log,

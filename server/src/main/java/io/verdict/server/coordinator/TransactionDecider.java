@@ -30,7 +30,7 @@ final class TransactionDecider {
   private final KeyManager keys;
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
-  private final DecisionSender sender;
+  private final DecisionResponder responder;
   private final int maxPendingAborts;
   private final Clock clock;
   private final ClusterMetadata metadata;
@@ -69,7 +69,7 @@ final class TransactionDecider {
       KeyManager keys,
       CommitQueue commitQueue,
       InquiryTable inquiries,
-      DecisionSender sender,
+      DecisionResponder responder,
       int maxPendingAborts,
       LoopContext context) {
     this.state = state;
@@ -77,7 +77,7 @@ final class TransactionDecider {
     this.keys = keys;
     this.commitQueue = commitQueue;
     this.inquiries = inquiries;
-    this.sender = sender;
+    this.responder = responder;
     this.maxPendingAborts = maxPendingAborts;
     clock = context.loop();
     metadata = context.cluster().getMetadata();
@@ -100,7 +100,7 @@ final class TransactionDecider {
   void startCommit(TransactionRequest.Commit request) {
     ErrorCode error = log.getAdmissionError();
     if (error != ErrorCode.NONE) {
-      sender.sendUndecided(request, error);
+      responder.sendUndecided(request, error);
     } else if (commitQueue.admitRequest(request)) {
       commitQueue.onCommitStarted();
       startDecision(request);
@@ -111,9 +111,9 @@ final class TransactionDecider {
   void startAbort(TransactionRequest.Abort request) {
     ErrorCode error = log.getResolutionError();
     if (error != ErrorCode.NONE) {
-      sender.sendUndecided(request, error);
+      responder.sendUndecided(request, error);
     } else if (pendingDecisions.size() - commitQueue.getStartedCount() >= maxPendingAborts) {
-      sender.sendUndecided(request, ErrorCode.OVERLOADED);
+      responder.sendUndecided(request, ErrorCode.OVERLOADED);
     } else {
       startDecision(request);
     }
@@ -159,7 +159,7 @@ final class TransactionDecider {
     ErrorCode ageError = keys.getAgeError(keyRecord, request.keyAge());
     if (ageError != ErrorCode.NONE) {
       // A producer that misses this error sees the abort, and its next attempt gets the error.
-      sender.sendUndecided(request, ageError);
+      responder.sendUndecided(request, ageError);
       appendAbort(pending, AbortReason.WRITE_FAILED, null);
     } else if (keyRecord instanceof KeyRecord.Committed committed) {
       appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
@@ -209,15 +209,15 @@ final class TransactionDecider {
     } else {
       metrics.commitLatency().recordDuration(clock.getMonotonicNanos() - pending.startNanos);
     }
-    sender.answerFirstRequest(pending.request, decision);
+    responder.answerFirstRequest(pending.request, decision);
     if (pending.laterRequesters != null) {
-      sender.sendDecision(pending.laterRequesters, id, decision);
+      responder.sendDecision(pending.laterRequesters, id, decision);
     }
-    sender.sendDecision(inquiries.removeInquirers(id), id, decision);
-    sender.pushOutcome(id, decision, pending.participantGroupIds);
+    responder.sendDecision(inquiries.removeInquirers(id), id, decision);
+    responder.pushOutcome(id, decision, pending.participantGroupIds);
     TransactionRequest overtakenCommit = commitQueue.removeRequest(id);
     if (overtakenCommit != null) {
-      sender.answerLaterRequest(overtakenCommit, decision);
+      responder.answerLaterRequest(overtakenCommit, decision);
     }
     closeEpochIfFragmented(id);
   }

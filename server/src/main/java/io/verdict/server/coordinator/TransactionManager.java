@@ -18,7 +18,7 @@ final class TransactionManager {
   private final ShardState state;
   private final ShardStore store;
   private final LeaderLog log;
-  private final DecisionSender sender;
+  private final DecisionResponder responder;
   private final int maxPendingRequests;
   private final Authorizer authorizer;
   private final CommitQueue commitQueue;
@@ -32,22 +32,22 @@ final class TransactionManager {
       ShardState state,
       ShardStore store,
       LeaderLog log,
-      DecisionSender sender,
+      DecisionResponder responder,
       int maxPendingRequests,
       KeyManager keys,
       LoopContext context) {
     this.state = state;
     this.store = store;
     this.log = log;
-    this.sender = sender;
+    this.responder = responder;
     this.maxPendingRequests = maxPendingRequests;
     authorizer = context.authorizer();
     commitQueue =
-        new CommitQueue(context.loop(), log, sender, maxPendingRequests, this::handleRequest);
+        new CommitQueue(context.loop(), log, responder, maxPendingRequests, this::handleRequest);
     inquiries = new InquiryTable(maxPendingRequests);
     decider =
         new TransactionDecider(
-            state, log, keys, commitQueue, inquiries, sender, maxPendingRequests, context);
+            state, log, keys, commitQueue, inquiries, responder, maxPendingRequests, context);
   }
 
   /** Returns whether a request or an inquiry shows that an undecided transaction has begun. */
@@ -85,7 +85,7 @@ final class TransactionManager {
     }
     Decision decision = epoch.getHeapDecision(id.sequence());
     if (decision != null) {
-      sender.answerLaterRequest(request, decision);
+      responder.answerLaterRequest(request, decision);
     } else if (!decider.joinPendingDecision(request)) {
       handleUndecided(request, confirmed);
     }
@@ -96,7 +96,7 @@ final class TransactionManager {
       if (!commit.isDelegated() || !inquiries.getInquirers(commit.id()).isEmpty()) {
         decider.startCommit(commit);
       } else if (!inquiries.holdCommit(commit)) {
-        sender.sendUndecided(commit, ErrorCode.OVERLOADED);
+        responder.sendUndecided(commit, ErrorCode.OVERLOADED);
       }
     } else if (request instanceof TransactionRequest.Abort abort) {
       decider.startAbort(abort);
@@ -116,7 +116,7 @@ final class TransactionManager {
       runQuery(
           request,
           schema -> schema.getStoredDecision(id),
-          decision -> sender.answerLaterRequest(request, decision));
+          decision -> responder.answerLaterRequest(request, decision));
     } else {
       runQuery(
           request,
@@ -125,7 +125,7 @@ final class TransactionManager {
             if (closed.isEmpty()) {
               reportAbsence(request, ErrorCode.UNKNOWN_PRODUCER, confirmed);
             } else if (authorizeRequest(request, closed.get().owner())) {
-              sender.answerLaterRequest(request, closed.get().decision());
+              responder.answerLaterRequest(request, closed.get().decision());
             }
           });
     }
@@ -134,7 +134,7 @@ final class TransactionManager {
   private <T> void runQuery(
       TransactionRequest request, ShardStore.Query<T> query, Consumer<T> callback) {
     if (store.getPendingQueryCount() >= maxPendingRequests) {
-      sender.sendUndecided(request, ErrorCode.OVERLOADED);
+      responder.sendUndecided(request, ErrorCode.OVERLOADED);
     } else if (!(request instanceof TransactionRequest.Commit commit)) {
       store.runQuery(query, callback);
     } else if (commitQueue.admitRequest(commit)) {
@@ -162,7 +162,7 @@ final class TransactionManager {
   private boolean authorizeRequest(TransactionRequest request, String owner) {
     ErrorCode error = request.getAccessError(owner, authorizer);
     if (error != ErrorCode.NONE) {
-      sender.sendUndecided(request, error);
+      responder.sendUndecided(request, error);
     }
     return error == ErrorCode.NONE;
   }
@@ -176,11 +176,11 @@ final class TransactionManager {
       partition.sendDecision(
           request.id(), new Decision.Abort(AbortReason.FENCED, Decision.UNKNOWN_INDEX), 0);
     } else if (confirmed) {
-      sender.sendUndecided(request, absence);
+      responder.sendUndecided(request, absence);
     } else if (log.getResolutionError() != ErrorCode.NONE) {
-      sender.sendUndecided(request, log.getResolutionError());
+      responder.sendUndecided(request, log.getResolutionError());
     } else if (log.getWaitingTaskCount() >= maxPendingRequests) {
-      sender.sendUndecided(request, ErrorCode.OVERLOADED);
+      responder.sendUndecided(request, ErrorCode.OVERLOADED);
     } else {
       log.confirmLeadership(() -> handleRequest(request, true));
     }

@@ -8,7 +8,7 @@ import io.verdict.server.runtime.LoopMetrics;
 import java.util.Set;
 
 /** Sends the answers of a shard's leader to requesters, and its decisions to participants. */
-final class DecisionSender {
+final class DecisionResponder {
   /** Beyond this backlog of the store, a status omits the log index instead of adding to it. */
   private static final int MAX_PENDING_INDEX_QUERIES = 200_000;
 
@@ -18,7 +18,7 @@ final class DecisionSender {
   private final DeferralMarker deferralMarker;
   private final LoopMetrics metrics;
 
-  DecisionSender(
+  DecisionResponder(
       ShardState state,
       ShardStore store,
       BrokerLinks brokers,
