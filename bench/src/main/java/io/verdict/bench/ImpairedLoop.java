@@ -7,24 +7,23 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.ForwardingLoop;
 import io.verdict.protocol.net.Peer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /** One producer's view of a shared loop, which can delay its messages or pause it alone. */
-final class ImpairedLoop implements EventLoop {
+final class ImpairedLoop extends ForwardingLoop<EventLoop> {
   private record Output(long dueNanos, Runnable action) {}
 
-  private final EventLoop loop;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Output> delayedOutputs = new ArrayDeque<>();
   private int pauseCount;
   private long sendDelayNanos;
 
   ImpairedLoop(EventLoop loop) {
-    this.loop = loop;
+    super(loop);
   }
 
   /** May be called from any thread; {@code originNanos} is the run's start, as a nanoTime. */
@@ -63,26 +62,6 @@ final class ImpairedLoop implements EventLoop {
   @Override
   public void runBeforeFlush(Runnable task) {
     loop.runBeforeFlush(() -> runOrDefer(task));
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return loop.getRandom();
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return loop.getMonotonicNanos();
-  }
-
-  @Override
-  public long getActiveNanos() {
-    return loop.getActiveNanos();
-  }
-
-  @Override
-  public long getWallClockMillis() {
-    return loop.getWallClockMillis();
   }
 
   private void applyImpairment(LoadImpairment impairment, int sign) {

@@ -1,0 +1,52 @@
+package io.verdict.protocol.net;
+
+import java.util.random.RandomGenerator;
+
+/** One client's view of a shared loop. A subclass opens the connections. */
+public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
+  protected final L loop;
+
+  protected ForwardingLoop(L loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return loop.schedule(delayNanos, task);
+  }
+
+  @Override
+  public Timer scheduleRepeating(long delayNanos, Runnable task) {
+    return loop.scheduleRepeating(delayNanos, task);
+  }
+
+  @Override
+  public void runBeforeFlush(Runnable task) {
+    loop.runBeforeFlush(task);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return loop.getRandom();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return loop.getMonotonicNanos();
+  }
+
+  @Override
+  public long getActiveNanos() {
+    return loop.getActiveNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return loop.getWallClockMillis();
+  }
+}
