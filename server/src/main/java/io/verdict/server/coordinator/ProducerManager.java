@@ -182,11 +182,13 @@ final class ProducerManager {
   }
 
   private void completeAfterPropagation(OpenRequest request, EpochId id, boolean isIdle) {
+    // Fencing is permanent, so only a replacement may cause it. An idle epoch is reopened.
+    boolean isReplaceable = !isIdle && request.message().transactionalId() != null;
     propagator.runAfterPropagation(
         () ->
             completeOpen(
                 request,
-                !isIdle && state.getOpenEpoch(id.producerId(), id.epoch()) == null
+                isReplaceable && state.getOpenEpoch(id.producerId(), id.epoch()) == null
                     ? createRefusal(request.message(), ErrorCode.PRODUCER_FENCED)
                     : new OpenProducerResponse(
                         request.message().requestId(),

@@ -152,6 +152,20 @@ class ProducerFencingTest extends CoordinatorFixture {
   }
 
   @Test
+  void repeatedOpenWithoutTransactionalIdIsNotFenced() {
+    OpenProducer request =
+        new OpenProducer(77, HOME_SHARD, null, producer.producerId(), producer.epoch());
+    OpenProducerResponse lostResponse =
+        cluster.runCall(client, caller -> caller.openProducer(request));
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(2).plusSeconds(10));
+
+    OpenProducerResponse response = cluster.runCall(client, caller -> caller.openProducer(request));
+
+    assertThat(response.error()).isEqualTo(ErrorCode.NONE);
+    assertThat(response.producerId()).isEqualTo(lostResponse.producerId());
+  }
+
+  @Test
   void anOpenTransactionKeepsItsEpochOpen() {
     ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
     TransactionId id = createId(HOME_SHARD, 0);
