@@ -28,7 +28,27 @@ import java.util.concurrent.TimeUnit;
 public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
   private static final int MAX_BLOCKER_COUNT = 10;
 
+  /**
+   * A survey is not atomic: it misses a leader that answers late or has just been replaced. So a
+   * second one, on open connections, must confirm an outage that the silent controllers do not
+   * explain.
+   */
   public CompletableFuture<ClusterSurvey> collectSurvey() {
+    return queryCluster()
+        .thenCompose(
+            survey -> needsConfirmation(survey) ? queryCluster() : completedFuture(survey));
+  }
+
+  private static boolean needsConfirmation(ClusterSurvey survey) {
+    long answerCount =
+        survey.nodes().stream()
+            .filter(node -> node.status() != null && survey.cluster().isController(node.id()))
+            .count();
+    return 2 * answerCount > survey.cluster().controllers().size()
+        && new Diagnosis(survey).getStatus() == Problem.Status.OUTAGE;
+  }
+
+  private CompletableFuture<ClusterSurvey> queryCluster() {
     return admin.describeClusterAsync().thenCompose(this::queryNodes);
   }
 

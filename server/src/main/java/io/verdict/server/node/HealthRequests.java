@@ -67,7 +67,6 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
         partition.listOpenTransactions(1).stream()
             .filter(oldest -> oldest.firstOffset() != OpenTransaction.DEFERRED)
             .filter(oldest -> oldest.ageMillis() >= MIN_BLOCKER_AGE_MILLIS)
-            .filter(oldest -> oldest.firstOffset() != OpenTransaction.DEFERRED)
             .forEach(blockers::add);
       }
     }
