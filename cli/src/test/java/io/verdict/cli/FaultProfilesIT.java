@@ -13,6 +13,14 @@ import org.junit.jupiter.api.Test;
 
 /** The shipped fault workloads on real processes. Each run includes the history check. */
 class FaultProfilesIT {
+  private static final Map<String, String> HANGING_TRANSACTIONS =
+      Map.of(
+          "duration", "14s",
+          "fault.killed", "producer-kill partitions=28",
+          "fault.paused", "producer-pause partitions=28 at=4s",
+          "fault.replaced", "",
+          "fault.alive", "producer-idle partitions=28 at=13s");
+
   private static FaultFixture fixture;
 
   @BeforeAll
@@ -53,20 +61,26 @@ class FaultProfilesIT {
 
   @Test
   void releasesReadersOfHangingTransaction() throws Exception {
-    BenchmarkReport report =
-        runProfile(
-            "hanging",
-            Map.of(
-                "duration", "14s",
-                "fault.killed", "producer-kill partitions=28",
-                "fault.paused", "producer-pause partitions=28 at=4s",
-                "fault.replaced", "",
-                "fault.alive", "producer-idle partitions=28 at=13s"));
+    BenchmarkReport report = runProfile("hanging", HANGING_TRANSACTIONS);
 
     // Without a deferral, a live producer would hold the readers back for its timeout of 10 s.
     assertThat(getEffect(report, "killed").readerReleaseMillis()).isLessThan(9_000);
     assertThat(getEffect(report, "paused").readerReleaseMillis()).isLessThan(9_000);
     assertThat(getEffect(report, "alive").readerReleaseMillis()).isLessThan(9_000);
+  }
+
+  @Test
+  void abortsHangingTransactionThatIsNotDeferred() throws Exception {
+    try (FaultFixture cluster =
+        FaultFixture.startCluster(1, Map.of("transaction.deferral.delay.percent", "-1"))) {
+      BenchmarkReport report =
+          cluster.runWorkload("hanging", HANGING_TRANSACTIONS, FaultSchedule.NONE);
+
+      // Only a live producer holds the readers back until its timeout of 10 s.
+      assertThat(getEffect(report, "killed").readerReleaseMillis()).isLessThan(9_000);
+      assertThat(getEffect(report, "paused").readerReleaseMillis()).isLessThan(9_000);
+      assertThat(getEffect(report, "alive").readerReleaseMillis()).isBetween(5_000.0, 25_000.0);
+    }
   }
 
   @Test

@@ -33,7 +33,7 @@ final class CommitApi {
 
   CommitApi(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
     this.access = access;
-    partitions = new PartitionChecker(node);
+    partitions = new PartitionChecker(node::queryMetadata);
     producerProperties = new HashMap<>(clientProperties);
     producerProperties.put("client.id", "http-producer");
     producerProperties.put("commit.timeout.ms", Long.toString(COMMIT_TIMEOUT_MILLIS));

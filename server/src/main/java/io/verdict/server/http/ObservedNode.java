@@ -1,6 +1,7 @@
 package io.verdict.server.http;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.coordinator.Coordinator;
@@ -79,6 +80,10 @@ public final class ObservedNode {
 
   <T> CompletableFuture<T> queryFirstLoop(Function<Loop, T> query) {
     return queryLoop(getLoops().get(0), query);
+  }
+
+  <T> CompletableFuture<T> queryMetadata(Function<ClusterMetadata, T> query) {
+    return queryFirstLoop(loop -> query.apply(loop.context().cluster().getMetadata()));
   }
 
   <T> CompletableFuture<List<T>> queryAllLoops(Function<Loop, T> query) {

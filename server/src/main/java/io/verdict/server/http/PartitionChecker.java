@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,18 @@ import org.jspecify.annotations.Nullable;
  * metadata, and to keep its order would make every other requester wait too.
  */
 final class PartitionChecker {
-  private final ObservedNode node;
+  /** Runs a function on the thread that owns the metadata. */
+  interface MetadataSource {
+    <T> CompletableFuture<T> queryMetadata(Function<ClusterMetadata, T> query);
+  }
+
+  private final MetadataSource node;
 
   /** Saves most requests a task on the event loop. */
   private final Cache<String, Integer> partitionCounts =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMillis(200)).build();
 
-  PartitionChecker(ObservedNode node) {
+  PartitionChecker(MetadataSource node) {
     this.node = node;
   }
 
@@ -31,11 +37,12 @@ final class PartitionChecker {
         .allMatch(record -> hasPartition(record, partitionCounts.getIfPresent(record.topic())))) {
       return CompletableFuture.completedFuture(null);
     }
-    return node.queryFirstLoop(
-            loop ->
+    return node.queryMetadata(
+            metadata ->
                 records.stream()
                     .filter(
-                        record -> !hasPartition(record, readPartitionCount(loop, record.topic())))
+                        record ->
+                            !hasPartition(record, readPartitionCount(metadata, record.topic())))
                     .findFirst())
         .thenAccept(
             missing ->
@@ -49,8 +56,7 @@ final class PartitionChecker {
                     }));
   }
 
-  private int readPartitionCount(ObservedNode.Loop loop, String topicName) {
-    ClusterMetadata metadata = loop.context().cluster().getMetadata();
+  private int readPartitionCount(ClusterMetadata metadata, String topicName) {
     if (metadata.getVersion() == 0) {
       throw HttpError.createUnavailable("The node has not received the metadata yet");
     }

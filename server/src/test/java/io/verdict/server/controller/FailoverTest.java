@@ -161,12 +161,19 @@ class FailoverTest {
   @Test
   void extendsTimeoutWhileHeartbeatsArriveLate() {
     ControllerCluster cluster = startCluster(1);
+    int ledCount = (int) cluster.countLeaderships(BROKER_ID);
     for (int pauseMillis : new int[] {700, 1_100, 1_700}) {
       cluster.getNode(BROKER_ID).process.pauseFor(ofMillis(pauseMillis));
-      cluster.simulator.runFor(ofMillis(pauseMillis));
-      assertThat(cluster.getMetadata().getBroker(BROKER_ID).alive()).isTrue();
-      cluster.simulator.runFor(ofMillis(4_000 - pauseMillis));
+      for (int elapsedMillis = 0; elapsedMillis < 4_000; elapsedMillis++) {
+        cluster.simulator.runFor(ofMillis(1));
+        assertThat(cluster.getMetadata().getBroker(BROKER_ID).alive()).isTrue();
+      }
     }
+    // The first pause moves the broker's own leaderships, and nothing else moves.
+    assertThat(cluster.getMetadata().getPartitions())
+        .filteredOn(partition -> partition.leaderEpoch() > 1)
+        .hasSize(ledCount)
+        .allMatch(partition -> partition.leaderEpoch() == 2);
   }
 
   @Test
