@@ -33,7 +33,7 @@ class DiskRecoveryIT {
   private static final int PARTITION_COUNT =
       FaultFixture.TOPICS.size() * FaultFixture.PARTITIONS_PER_TOPIC + 1;
   private static final Pattern MEMBERSHIP_CHANGE =
-      Pattern.compile("Changing membership: groupId=(\\d+), voters=(.*)");
+      Pattern.compile("Changed membership: groupId=(\\d+), voters=(.*)");
 
   private final Map<String, Handle> handlesByKey = new HashMap<>();
   private FaultFixture fixture;
@@ -166,8 +166,6 @@ class DiskRecoveryIT {
                     .distinct()
                     .count()
                 == groupCount);
-    // A change is logged when it is appended, and a commit in the same groups follows it.
-    Thread.sleep(1_000);
   }
 
   private List<String> readMembershipChanges() throws IOException {

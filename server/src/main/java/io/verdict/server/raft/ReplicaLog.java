@@ -9,9 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica's log with its synced, committed and applied prefixes, and the membership in it. */
 final class ReplicaLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
+
   /** The approximate encoded size of an entry without its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 16;
 
@@ -249,6 +253,14 @@ final class ReplicaLog {
         });
   }
 
+  private void commitMembership(Membership next) {
+    if (replica.getLeader() != null && !next.voters().equals(committedMembership.voters())) {
+      LOG.info("Changed membership: groupId={}, voters={}", replica.getGroupId(), next.voters());
+    }
+    committedMembership = next;
+    stateMachine.onMembershipCommitted();
+  }
+
   /** Commits and applies the entries up to {@code index}. */
   void commitEntries(long index) {
     while (commitIndex < index && !replica.isClosed()) {
@@ -257,8 +269,7 @@ final class ReplicaLog {
       if (entry.type() == LogEntry.Type.COMMAND) {
         stateMachine.applyEntry(entryIndex, entry.term(), entry.payload());
       } else if (entry.type() == LogEntry.Type.MEMBERSHIP) {
-        committedMembership = Membership.decode(entry.payload());
-        stateMachine.onMembershipCommitted();
+        commitMembership(Membership.decode(entry.payload()));
       }
       if (!replica.isClosed()) {
         storage.markApplied(
