@@ -391,6 +391,10 @@
           <name>!quick</name>
         </property>
       </activation>
+      <properties>
+        <!-- One unit test JVM for each 4 cores. -->
+        <forkCount>0.25C</forkCount>
+      </properties>
       <build>
         <plugins>
           <plugin>
