@@ -220,7 +220,45 @@ class PartitionLeadershipTest {
   }
 
   @Test
-  void movesNothingWhenSaturationSpreadsRoundTrips() {
+  void movesPartitionThatSilencesEveryLeaderTwiceAndNeverConcentratesItsCell() {
+    PartitionMetadata hot = listLeaderships(broker).get(0);
+    for (int step = 0; step < 16; step++) {
+      int leaderId = scenario.cluster.getMetadata().getPartition(hot.groupId()).leaderId();
+      SimulatedNode leader = scenario.cluster.nodes.get(leaderId);
+      // The pauses grow with the backlog, faster than any timeout that is learned from them.
+      leader.getProcess().pauseFor(ofMillis(Math.min(900, 250 + 200 * step)));
+      scenario.runFor(ofMillis(1_200));
+      assertThat(scenario.cluster.getMetadata().getImpairments())
+          .filteredOn(Impairment::demoted)
+          .hasSizeLessThanOrEqualTo(1);
+    }
+
+    assertThat(scenario.cluster.getMetadata().getPartition(hot.groupId()).leaderEpoch())
+        .isLessThanOrEqualTo(hot.leaderEpoch() + 2);
+  }
+
+  @Test
+  void demotesBrokerWithStalledEventLoopDuringHoldDownOfItsPeer() {
+    PartitionMetadata partition =
+        scenario.cluster.getMetadata().getPartitions().stream()
+            .filter(candidate -> getLeaderLoopIndex(candidate) > 0)
+            .findFirst()
+            .orElseThrow();
+    SimulatedNode leader = scenario.cluster.nodes.get(partition.leaderId());
+    scenario.network.setSendDelay(findPeer(leader).getHost(), ofMillis(100));
+    scenario.runFor(ofSeconds(3));
+    scenario.network.healLinks();
+    scenario.runFor(ofSeconds(6));
+
+    leader.getProcess().stallLoop(getLeaderLoopIndex(partition), FAULT_DURATION);
+    scenario.runFor(ofMillis(900));
+    assertThat(countLeaderships(leader)).isPositive();
+    scenario.runFor(ofMillis(500));
+
+    assertDemoted(leader, Cause.UNRESPONSIVE);
+  }
+
+  @Test void movesNothingWhenSaturationSpreadsRoundTrips() {
     long epochSum = sumLeaderEpochs();
     List<SimulatedNode> cell = scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId());
     for (SimulatedNode node : cell) {
@@ -318,6 +356,11 @@ class PartitionLeadershipTest {
         .map(partition -> scenario.cluster.getHosts(partition.groupId()).get(0))
         .distinct()
         .toList();
+  }
+
+  private int getLeaderLoopIndex(PartitionMetadata partition) {
+    SimulatedNode leader = scenario.cluster.nodes.get(partition.leaderId());
+    return leader.findLoop(partition.groupId()).context().loopIndex();
   }
 
   private SimulatedNode findPeer(SimulatedNode node) {

@@ -214,6 +214,13 @@ final class BrokerLiveness {
     }
   }
 
+  /** Returns the silence after which a broker is down. It grows while heartbeats arrive late. */
+  long getTimeoutNanos() {
+    return Math.max(
+        minTimeoutNanos,
+        Math.min(3 * minTimeoutNanos, 2 * Math.max(maxGapNanos, previousMaxGapNanos)));
+  }
+
   void updateStatuses() {
     long nowNanos = loop.getActiveNanos();
     if (nowNanos - gapWindowStartNanos > timing.getPauseMemoryNanos()) {
@@ -221,11 +228,8 @@ final class BrokerLiveness {
       previousMaxGapNanos = maxGapNanos;
       maxGapNanos = 0;
     }
-    long timeoutNanos =
-        Math.max(
-            minTimeoutNanos,
-            Math.min(3 * minTimeoutNanos, 2 * Math.max(maxGapNanos, previousMaxGapNanos)));
-    if (areMostBrokersSilent(nowNanos, timeoutNanos / 2)) {
+    long timeoutNanos = getTimeoutNanos();
+if (areMostBrokersSilent(nowNanos, timeoutNanos / 2)) {
       if (nowNanos - isolationEndNanos > minTimeoutNanos) {
         isolationStartNanos = nowNanos;
       }

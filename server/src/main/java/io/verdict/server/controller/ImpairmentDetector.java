@@ -1,5 +1,7 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.metadata.PartitionMetadata;
+import java.util.Arrays;
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -17,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which live brokers are impaired, and which of those are demoted. Every controller runs
- * it, so that a new metadata leader acts at once. See journal/leadership-follows-service.md.
+ * it, so that a new metadata leader acts at once.
+ *
+ * <p>An overloaded broker looks slow or silent too, and its demotion passes the overload on. No
+ * measurement separates the two cases reliably, so the demotions are bounded instead: on suspicion,
+ * the brokers that share a partition are demoted one at a time, and two per minute at most. See
+ * journal/leadership-follows-service.md.
  */
 final class ImpairmentDetector {
   private final EventLoop loop;
@@ -71,7 +78,8 @@ final class ImpairmentDetector {
       if (symptom != null
           && !record.isDemoted()
           && shouldDemote(session, symptom.cause(), evidence, sessions)) {
-        record.startDemotion(symptom, nowNanos);
+        boolean followsPeerDemotion = streamPeers(session).anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
+record.startDemotion(symptom, followsPeerDemotion, nowNanos);
         changed = true;
       }
     }
@@ -99,8 +107,8 @@ final class ImpairmentDetector {
     }
     int nodeId = session.identity.nodeId();
     Symptom silence = evidence.findSilence(nodeId);
-    long silenceNanos = session.service.updateSilence(silence != null, nowNanos);
-    return silence != null && silenceNanos >= toleranceNanos
+    session.service.updateSilence(silence != null, nowNanos);
+    return silence != null && session.service.getSilenceNanos(nowNanos) >= toleranceNanos
         ? silence
         : evidence.findSlowness(nodeId);
   }
@@ -133,41 +141,45 @@ final class ImpairmentDetector {
     if (3 * demotedCount >= sessions.size()) {
       return false;
     }
+    if (cause == Cause.DISK || hasStalledLoop(session, nowNanos)) {
+      return true;
+    }
+    if (streamPeers(session).anyMatch(peer -> peer.isHoldDownActive(nowNanos))) {
+      return false;
+    }
     return cause == Cause.UNRESPONSIVE
-        || cause == Cause.DISK
-        || (streamWitnesses(session, evidence).anyMatch(witness -> !witness.isImpaired())
+        || (streamPeers(session).anyMatch(peer -> !peer.isImpaired())
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
-                    && !isOverloadedByPeer(session, evidence, nowNanos))));
+                    && !isBusyForPeer(session.identity.nodeId(), evidence))));
   }
 
-  /** A broker that became slow by taking over a peer's load would only pass that load on. */
-  private boolean isOverloadedByPeer(
-      BrokerSession session, ServiceEvidence evidence, long nowNanos) {
+  /** A silence as long as the heartbeat timeout is a failure, and no longer a suspicion. */
+  private boolean hasStalledLoop(BrokerSession session, long nowNanos) {
+    return session.getReportSkewNanos() > timing.getReportSkewNanos()
+        || session.service.getSilenceNanos(nowNanos) >= liveness.getTimeoutNanos();
+  }
+
+  /** Returns whether the partitions that a broker leads for a peer explain its round trip. */
+  private boolean isBusyForPeer(int nodeId, ServiceEvidence evidence) {
+    return evidence.getRoundTripNanos(nodeId) < timing.getOverloadedRoundTripNanos()
+        && metadata.getPartitions().stream()
+            .anyMatch(
+                partition ->
+                    partition.leaderId() == nodeId && partition.targetNodeIds()[0] != nodeId);
+  }
+
+  /** Returns the records of the live brokers that share a partition with {@code session}. */
+  private Stream<ServiceRecord> streamPeers(BrokerSession session) {
     int nodeId = session.identity.nodeId();
-    long roundTripNanos = evidence.getRoundTripNanos(nodeId);
-    long limitNanos = timing.getOverloadedRoundTripNanos();
-    // A load that has slowed two brokers would, with both their shares, overwhelm the third.
-    return leadsForPeer(nodeId, peerId -> roundTripNanos < limitNanos || wasDemotedAsSlow(peerId))
-        || (roundTripNanos < 2 * limitNanos
-            && streamWitnesses(session, evidence)
-                .anyMatch(witness -> session.service.followsDemotionOf(witness, nowNanos)));
-  }
-
-  private boolean wasDemotedAsSlow(int nodeId) {
-    BrokerSession session = liveness.getUpSession(nodeId);
-    return session != null && session.service.wasDemotedAsSlow();
-  }
-
-  private boolean leadsForPeer(int nodeId, IntPredicate matchesPeer) {
     return metadata.getPartitions().stream()
-        .filter(partition -> partition.leaderId() == nodeId)
-        .mapToInt(partition -> partition.targetNodeIds()[0])
-        .anyMatch(preferredId -> preferredId != nodeId && matchesPeer.test(preferredId));
-  }
-
-  private Stream<ServiceRecord> streamWitnesses(BrokerSession session, ServiceEvidence evidence) {
-    return evidence.getWitnessIds(session.identity.nodeId()).stream()
-        .map(nodeId -> Objects.requireNonNull(liveness.getUpSession(nodeId)).service);
+        .map(PartitionMetadata::replicaNodeIds)
+        .filter(replicaNodeIds -> NodeIds.contains(replicaNodeIds, nodeId))
+        .flatMapToInt(Arrays::stream)
+        .filter(peerId -> peerId != nodeId)
+        .distinct()
+        .boxed()
+        .flatMap(peerId -> Stream.ofNullable(liveness.getUpSession(peerId)))
+        .map(peer -> peer.service);
   }
 }

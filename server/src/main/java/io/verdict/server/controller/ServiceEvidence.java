@@ -70,7 +70,7 @@ final class ServiceEvidence {
         getLowerMedian(diskStallNanos.values().stream().mapToLong(Long::longValue));
   }
 
-  Set<Integer> getWitnessIds(int nodeId) {
+  private Set<Integer> getWitnessIds(int nodeId) {
     return getMeasurements(nodeId).keySet();
   }
 

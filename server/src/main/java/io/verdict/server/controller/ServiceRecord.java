@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
@@ -23,9 +24,11 @@ final class ServiceRecord {
 
   private @Nullable Symptom symptom;
   private boolean demoted;
-  private boolean wasDemotedAsSlow;
+  /** Whether the load of its partitions may have caused the latest demotion. */
+  private boolean isLoadSuspected;
   private long onsetNanos = NEVER;
-  private long demotionNanos = NEVER;
+  private long holdDownEndNanos = NEVER;
+ private long demotionEndNanos = NEVER;
 
   /** When {@link #symptom}'s cause was last observed. */
   private long causeSeenNanos = NEVER;
@@ -52,8 +55,13 @@ final class ServiceRecord {
     return demoted;
   }
 
-  boolean wasDemotedAsSlow() {
-    return wasDemotedAsSlow;
+  /** Returns whether this broker's replication peers must not be demoted on suspicion. */
+  boolean isHoldDownActive(long nowNanos) {
+    return demoted || nowNanos < holdDownEndNanos;
+  }
+
+  boolean wasRecentlyDemoted(long nowNanos) {
+    return demoted || nowNanos - demotionEndNanos < 2 * preferredLeaderDelayNanos;
   }
 
   boolean hasRecentSymptom(long nowNanos) {
@@ -73,15 +81,6 @@ final class ServiceRecord {
     return symptom == null
         ? null
         : new Impairment(nodeId, symptom.cause(), demoted, symptom.detail());
-  }
-
-  /**
-   * Returns whether the leaderships of {@code other} may explain this impairment: by their backlog
-   * for a few seconds, or permanently if they made that broker slow too.
-   */
-  boolean followsDemotionOf(ServiceRecord other, long nowNanos) {
-    return (other.wasDemotedAsSlow ? onsetNanos : nowNanos) - other.demotionNanos
-        < 2 * timing.getSettleNanos();
   }
 
   /** The time for which a broker was down does not count towards its recovery. */
@@ -112,17 +111,20 @@ final class ServiceRecord {
     return true;
   }
 
-  void startDemotion(Symptom observed, long nowNanos) {
+  void startDemotion(Symptom observed, boolean followsPeerDemotion, long nowNanos) {
     symptom = observed;
     demoted = true;
-    wasDemotedAsSlow = observed.cause() == Impairment.Cause.SLOW;
-    demotionNanos = nowNanos;
+    isLoadSuspected = observed.cause() == Cause.SLOW || (observed.cause() == Cause.UNRESPONSIVE && followsPeerDemotion);
     boolean isRelapse = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRelapse ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }
 
   private void endImpairment() {
     if (demoted) {
+      demotionEndNanos = symptomSeenNanos;
+      if (isLoadSuspected) {
+        holdDownEndNanos = demotionEndNanos + 2 * preferredLeaderDelayNanos;
+      }
       if (symptomSeenNanos - onsetNanos > timing.getBrokerTimeoutNanos()) {
         backoffLevel = Math.max(backoffLevel, FULL_BACKOFF_LEVEL);
       }
@@ -133,19 +135,21 @@ final class ServiceRecord {
     demoted = false;
   }
 
-  /** Takes the witnesses' current finding, and returns for how long they have reported silence. */
-  long updateSilence(boolean isSilent, long nowNanos) {
+  /** Returns for how long the witnesses have reported silence without interruption. */
+  long getSilenceNanos(long nowNanos) {
+    return silenceStartNanos == NEVER ? 0 : nowNanos - silenceStartNanos;
+  }
+
+  void updateSilence(boolean isSilent, long nowNanos) {
     if (isSilent) {
       silenceStartNanos = silenceStartNanos == NEVER ? nowNanos : silenceStartNanos;
-      return nowNanos - silenceStartNanos;
-    }
+      return; }
     // A longer silence was an outage, which says nothing about the pauses of healthy brokers.
     if (nowNanos - silenceStartNanos < timing.getBrokerTimeoutNanos()) {
       pauseNanos = Math.max(getRecentPauseNanos(nowNanos), nowNanos - silenceStartNanos);
       pauseEndNanos = nowNanos;
     }
     silenceStartNanos = NEVER;
-    return 0;
   }
 
   /** Returns the longest of the broker's recent silences that ended by themselves. */
