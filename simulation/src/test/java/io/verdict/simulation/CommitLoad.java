@@ -37,11 +37,14 @@ final class CommitLoad {
 
   /** Starts checkouts for {@code duration}, and waits until all of them have committed. */
   Latencies measureLatencies(Duration duration) {
+ return measureLatencies(duration, scenario.simulation.workload.listPermanentPartitions()); }
+
+ Latencies measureLatencies(Duration duration, List<CheckoutAttempt.Target> targets) {
     var script =
         new CheckoutAttempt.Script(
             Api.COMMIT_RECORDS,
             Intent.COMMIT,
-            scenario.simulation.workload.listPermanentPartitions(),
+            targets,
             0,
             Duration.ZERO);
     List<Long> latenciesMillis = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -181,12 +182,21 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void slowSuccessorOfASlowLeaderIsDemoted() {
+    scenario.network.setSendDelay(shardLeader.getHost(), Duration.ofMillis(100));
+    scenario.waitUntil(Duration.ofSeconds(3), () -> !shardLeader.findReplica(1).isLeader());
+    scenario.network.healLinks();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    scenario.network.setSendDelay("node2", Duration.ofMillis(400));
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(getLeaderIds()).doesNotContain(2);
+  }
+
+  @Test
   void loadThatSlowsEveryLeaderMovesItsShardOnce() {
-    scenario.network.setInterceptor(
-        (source, target, message) -> {
-          SimulatedNode leader = scenario.cluster.findLeader(3);
-          return leader != null && leader.getHost().equals(source) ? 60_000_000 : 0;
-        });
+    delayEveryLeader(3, Duration.ofMillis(60));
     long electionCount = scenario.getElectionCount();
 
     scenario.runFor(FAULT_DURATION);
@@ -195,6 +205,16 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void loadThatOverwhelmsEveryLeaderMovesItsShardTwice() {
+    // One step of 190 ms would be a silence, and cause an election.
+delayEveryLeader(3, Duration.ofMillis(95)); scenario.runFor(Duration.ofMillis(300)); delayEveryLeader(3, Duration.ofMillis(190));
+
+    scenario.runFor(FAULT_DURATION);
+
+    assertThat(scenario.cluster.findLeader(3).findReplica(3).getTerm()).isEqualTo(3);
+  }
+
+@Test
   void pausesOfAllControllersExtendTheTimeout() {
     for (SimulatedNode node : scenario.cluster.controllers) {
       scenario.context.scheduleRepeating(
@@ -209,7 +229,15 @@ class ControllerLeadershipTest {
     assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
   }
 
-  private long measureLongestCommit(Runnable fault) {
+  private void delayEveryLeader(int groupId, Duration delay) {
+    scenario.network.setInterceptor(
+        (source, target, message) -> {
+          SimulatedNode leader = scenario.cluster.findLeader(groupId);
+          return leader != null && leader.getHost().equals(source) ? delay.toNanos() : 0;
+        });
+  }
+
+private long measureLongestCommit(Runnable fault) {
     scenario.context.simulator.schedule(Duration.ofMillis(200), fault);
     long longestMillis = load.measureLatencies(Duration.ofSeconds(1)).getMaxMillis();
     assertThat(getLeaderIds()).doesNotContain(1);

@@ -1,5 +1,16 @@
 package io.verdict.simulation;
 
+import io.verdict.testkit.history.Event.Api;
+import io.verdict.testkit.history.Event.Intent;
+import io.verdict.client.Aborted;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.ArrayList;
+import io.verdict.protocol.message.TunnelMessage.TunnelData;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.client.FinalOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.GroupIds;
@@ -66,8 +77,67 @@ class LinkRoutingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedRelayOfARecoveredLinkIsLeftWithinHalfTheHeartbeatTimeout(boolean relayStillSends) {
+    Scenario scenario = Scenario.startCluster(3, 3, 3);
+    List<String> relayHosts = new ArrayList<>();
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          if (source.equals("node3")
+              && message instanceof TunnelData data
+              && MessageCodec.INSTANCE.decode(data.message()) instanceof BrokerHeartbeat) {
+            relayHosts.add(target);
+          }
+          return 0;
+        });
+    ClusterView view = scenario.cluster.nodes.get(3).getLoops().get(0).context().cluster();
+    scenario.network.partitionHosts(List.of("node0"), List.of("node3"));
+    scenario.waitUntil(Duration.ofSeconds(3), () -> !relayHosts.isEmpty());
+    scenario.network.healLinks();
+    scenario.runFor(Duration.ofSeconds(2));
+    assertThat(view.getRelayedNodeIds()).contains(0);
+
+    if (relayStillSends) {
+      scenario.network.blockLink("node3", relayHosts.get(0));
+    } else {
+      scenario.network.isolateHost(relayHosts.get(0));
+    }
+    scenario.runFor(Duration.ofMillis(450));
+
+    assertThat(view.getRelayedNodeIds()).doesNotContain(0);
+  }
+
   @Test
-  void pausedNodeChangesNoRoute() {
+  void backlogOnOneLinkChangesNoRoute() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    scenario.network.setLinkDelay("node3", "node1", Duration.ofMillis(650), Duration.ofMillis(650));
+
+    for (int count = 0; count < 100; count++) {
+      scenario.runFor(Duration.ofMillis(50));
+      assertThat(getRelayedNodeIds(scenario)).isEmpty();
+    }
+  }
+
+  /** A client of release 0.1 opens no tunnels. */
+  @Test
+  void followerForwardsTheResolutionOfAClientWithoutRouting() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    scenario.disableRouting();
+    CheckoutAttempt attempt =
+        scenario.startCheckout(scenario.openProducer(), Api.TRANSACTION, Intent.ABANDON);
+    scenario.runFor(Duration.ofMillis(100));
+    int shard = ((TransactionHandle) attempt.getHandle()).transactionId().shard();
+    SimulatedNode leader = scenario.cluster.findLeader(GroupIds.getShardGroupId(shard));
+    scenario.network.partitionHosts(List.of("resolver"), List.of(leader.getHost()));
+
+    CompletableFuture<FinalOutcome> outcome = scenario.resolveHandle(attempt);
+
+    scenario.waitUntil(Duration.ofSeconds(5), outcome::isDone);
+    assertThat(outcome.join()).isInstanceOf(Aborted.class);
+  }
+
+  @Test void pausedNodeChangesNoRoute() {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
     scenario.cluster.nodes.get(1).getProcess().pauseFor(Duration.ofSeconds(2));
 

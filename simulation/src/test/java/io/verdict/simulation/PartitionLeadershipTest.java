@@ -258,6 +258,23 @@ class PartitionLeadershipTest {
     assertDemoted(leader, Cause.UNRESPONSIVE);
   }
 
+  @Test
+  void givesTheSuccessorOfAHotPartitionNoOtherLeadership() {
+    List<PartitionMetadata> leaderships = listLeaderships(broker);
+    PartitionMetadata hot = leaderships.get(0);
+    String topic = scenario.cluster.getMetadata().getTopic(hot.topicId()).name();
+    load.measureLatencies(ofSeconds(5), List.of(new CheckoutAttempt.Target(topic, hot.partitionIndex())));
+
+    broker.killProcess();
+    scenario.runFor(ofMillis(200));
+
+    SimulatedNode successor = scenario.cluster.findLeader(hot.groupId());
+    assertThat(leaderships)
+        .hasSizeGreaterThan(2)
+        .filteredOn(partition -> scenario.cluster.findLeader(partition.groupId()) == successor)
+        .containsExactly(hot);
+  }
+
   @Test void movesNothingWhenSaturationSpreadsRoundTrips() {
     long epochSum = sumLeaderEpochs();
     List<SimulatedNode> cell = scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId());

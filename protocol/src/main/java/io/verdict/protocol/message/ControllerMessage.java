@@ -1,5 +1,6 @@
 package io.verdict.protocol.message;
 
+import java.util.Map;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Tag;
@@ -120,6 +121,10 @@ public sealed interface ControllerMessage extends Message {
       boolean serving,
       List<ReplicaId> voters,
       List<Integer> caughtUpNodeIds) {}
+
+  /** Tells the metadata leader the recent traffic of the partitions that the sender leads. */
+  @Tag(31)
+  record PartitionLoads(Map<Integer, Long> entriesPerSecondByGroupId) implements ControllerMessage, NodeOnly {}
 
   /** Tells the metadata leader how many brokers' heartbeats reach the sending controller. */
   @Tag(12)

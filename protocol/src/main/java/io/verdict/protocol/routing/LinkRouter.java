@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * after any other failure.
  */
 public final class LinkRouter implements AutoCloseable {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  
 
   /** With more links than this, idle brokers are pinged less often, which bounds the ping rate. */
   private static final int PINGS_PER_INTERVAL = 32;
@@ -60,7 +60,7 @@ public final class LinkRouter implements AutoCloseable {
   }
 
   public void startMonitoring() {
-    timer = loop.scheduleRepeating(TICK_NANOS, this::checkLinks);
+    timer = loop.scheduleRepeating(RoutingTiming.CHECK_INTERVAL_NANOS, this::checkLinks);
   }
 
   /** Lets a node relay tunnels, and pass those that end at {@code localEnd} to {@code handler}. */

@@ -36,7 +36,8 @@ final class NetworkPath {
   private long responseNanos;
   private long waitStartNanos = NEVER;
   private long responsiveSinceNanos = NEVER;
-  private boolean isOverdue;
+  private int pongCount;
+private boolean isOverdue;
   private boolean hasReceivedMessage;
 
   NetworkPath(Clock clock, TunnelTable tunnels, Connector connector) {
@@ -68,7 +69,9 @@ final class NetworkPath {
     return clock.getActiveNanos() - responsiveSinceNanos >= durationNanos;
   }
 
-  /** Returns a group of the remote event loop from which a response was last expected. */
+  int getPongCount() { return pongCount; }
+
+/** Returns a group of the remote event loop from which a response was last expected. */
   int getTestedGroupId() {
     return testedGroupId;
   }
@@ -179,7 +182,7 @@ final class NetworkPath {
         tunnels.handleMessage(source, tunnelMessage);
         return;
       }
-      if (message instanceof Pong) {
+      if (message instanceof Pong) { pongCount++;
         recordResponse();
       }
       handler.onMessage(source, message);

@@ -34,6 +34,9 @@ final class NodeLink {
   /** Whether new connections take {@link #detour}. */
   private boolean isFailed;
 
+  /** Whether the direct path has not answered since it failed, so a new relay is used at once. */
+  private boolean isFailureConfirmed;
+
   private int relayAttemptCount;
   private long relayAttemptNanos;
 
@@ -74,8 +77,7 @@ final class NodeLink {
     if (detour != null) {
       checkDetour(detour, timing);
     }
-    if (!directPath.isOverdue()) {
-      relayAttemptCount = 0;
+    if (!directPath.isOverdue()) { isFailureConfirmed = false; relayAttemptCount = 0;
     } else if (detour == null && isNodeExpected && isRelayAttemptDue(timing)) {
       openDetour();
     }
@@ -108,9 +110,14 @@ final class NodeLink {
   }
 
   private void checkDetour(Detour current, RoutingTiming timing) {
-    current.path.recordTraffic();
-    current.path.checkResponse(timing.getPingIntervalNanos(), timing.getResponseTimeoutNanos(2));
-    if (current.path.isOverdue()
+    if (directPath.isOverdue()) {
+      current.path.recordTraffic();
+      current.path.checkResponse(0, timing.getResponseTimeoutNanos(2));
+    } else {
+      // The relay is only a precaution now, so its own failure must not cost a heartbeat timeout.
+      current.path.checkResponse(0, timing.getResponseTimeoutNanos(1));
+    }
+if (current.path.isOverdue()
         || directPath.isResponsiveFor(isFailed ? timing.getRecoveryNanos() : 0)) {
       if (isFailed) {
         LOG.info("Node {} is no longer reached through node {}", nodeId, current.relayId);
@@ -119,7 +126,8 @@ final class NodeLink {
       return;
     }
     current.path.openProbe(directPath.getTestedGroupId());
-    if (!isFailed && current.path.isResponsiveFor(timing.getConfirmationNanos())) {
+    isFailureConfirmed |= current.path.getPongCount() >= timing.getConfirmingPongCount();
+    if (!isFailed && isFailureConfirmed && current.path.isResponsiveFor(0)) {
       LOG.warn("The link to node {} has failed; routing through node {}", nodeId, current.relayId);
       isFailed = true;
       relayAttemptCount = 0;

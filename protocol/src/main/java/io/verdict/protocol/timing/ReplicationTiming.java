@@ -64,13 +64,13 @@ public record ReplicationTiming(Timing timing) {
   }
 
   /** Returns how long a broker must run well before it has reconnected and been measured. */
-  public long getSettleNanos() {
+  public long getStabilizationNanos() {
     return 3 * getBrokerTimeoutNanos();
   }
 
   /** Returns how long a controller that has started, or was cut off, waits for the brokers. */
   public long getReconnectGraceNanos() {
-    return Math.max(TransportRules.HANDSHAKE_TIMEOUT_NANOS, getSettleNanos());
+    return Math.max(TransportRules.HANDSHAKE_TIMEOUT_NANOS, getStabilizationNanos());
   }
 
   /** Returns for how long the pauses of healthy brokers extend the timeouts of all. */

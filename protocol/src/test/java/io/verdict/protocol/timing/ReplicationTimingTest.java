@@ -25,7 +25,7 @@ class ReplicationTimingTest {
     assertThat(timing.getContactTimeoutNanos())
         .isGreaterThan(timing.getProbeIntervalNanos() + base.getResponseNanos())
         .isLessThan(timing.getReconnectTimeoutNanos());
-    assertThat(timing.getSettleNanos())
+    assertThat(timing.getStabilizationNanos())
         .isGreaterThan(2 * timing.getReportIntervalNanos())
         .isLessThanOrEqualTo(timing.getReconnectGraceNanos());
   }

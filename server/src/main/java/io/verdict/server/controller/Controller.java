@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -109,7 +110,13 @@ public final class Controller {
           }
         });
     dispatcher.register(
-        BrokerReachability.class,
+        PartitionLoads.class,
+        (connection, loads) -> {
+          if (leader != null) {
+            leader.onPartitionLoads(loads);
+          }
+        });
+dispatcher.register( BrokerReachability.class,
         (connection, message) -> {
           if (leader != null) {
             int nodeId = Objects.requireNonNull(connection.getPeer().node()).nodeId();

@@ -98,7 +98,7 @@ record.startDemotion(symptom, followsPeerDemotion, nowNanos);
     }
     // The peers' measurements still describe the time for which the broker was down.
     // They count again before the impairment would end, so that a lasting fault has no gap.
-    if (nowNanos - session.upSinceNanos < timing.getSettleNanos() * 2 / 3) {
+    if (nowNanos - session.upSinceNanos < timing.getStabilizationNanos() * 2 / 3) {
       return null;
     }
     // No peer probes a loop without partitions, but it serves a share of the clients.

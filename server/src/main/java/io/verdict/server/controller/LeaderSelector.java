@@ -1,5 +1,7 @@
 package io.verdict.server.controller;
 
+import org.agrona.collections.Long2LongCounterMap;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.ReplicaId;
@@ -60,12 +62,14 @@ final class LeaderSelector {
   private final BrokerLiveness liveness;
   private final PartitionStates states;
   private final long preferredLeaderDelayNanos;
-  private final long settleNanos;
+  private final long stabilizationNanos;
   private final long quorumTimeoutNanos;
   private final Int2IntCounterMap leaderCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap preferredCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
-  private long nextReturnNanos;
+  private final Long2LongCounterMap leaderWeights = new Long2LongCounterMap(0);
+private long meanEntriesPerSecond;
+private long nextReturnNanos;
   private boolean isReturnDue;
   private int remainingReturnCount;
 
@@ -80,28 +84,22 @@ final class LeaderSelector {
     this.metadata = metadata;
     this.liveness = liveness;
     this.states = states;
-    settleNanos = timing.getSettleNanos();
+    stabilizationNanos = timing.getStabilizationNanos();
     quorumTimeoutNanos = timing.getQuorumTimeoutNanos();
     preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
   }
 
   /** Returns new appointments; with {@code balance}, also a few that no failure requires. */
   List<Change> selectLeaders(boolean balance) {
-    leaderCounts.clear();
-    preferredCounts.clear();
-    plannedMoveCounts.clear();
+    countLeaderships();
+plannedMoveCounts.clear();
     remainingReturnCount =
         Math.max(
             MAX_PLANNED_MOVES_PER_BROKER, metadata.getPartitions().size() / RETURN_SHARE_DIVISOR);
     isReturnDue = clock.getActiveNanos() >= nextReturnNanos && !liveness.isAnyBrokerLate();
-    for (PartitionMetadata partition : metadata.getPartitions()) {
-      leaderCounts.incrementAndGet(partition.leaderId());
-      preferredCounts.incrementAndGet(partition.targetNodeIds()[0]);
-    }
     PartitionChanges changes = new PartitionChanges();
     Map<String, Integer> moveCounts = new TreeMap<>();
-    for (PartitionMetadata partition : metadata.getPartitions()) {
-      Appointment appointment = findAppointment(partition, balance);
+    for (PartitionMetadata partition : listPartitionsInMoveOrder()) { Appointment appointment = findAppointment(partition, balance);
       if (appointment != null) {
         if (appointment.reason == Reason.PREFERRED_LEADER) {
           nextReturnNanos = clock.getActiveNanos() + RETURN_INTERVAL_NANOS;
@@ -115,6 +113,8 @@ final class LeaderSelector {
             partition.leaderEpoch() + 1);
         leaderCounts.decrementAndGet(partition.leaderId());
         leaderCounts.incrementAndGet(leader.nodeId());
+leaderWeights.addAndGet(partition.leaderId(), -getWeight(partition));
+leaderWeights.addAndGet(leader.nodeId(), getWeight(partition));
         moveCounts.merge(
             "from broker %d to broker %d: %s"
                 .formatted(partition.leaderId(), leader.nodeId(), appointment.reason),
@@ -125,6 +125,40 @@ final class LeaderSelector {
     moveCounts.forEach(
         (move, count) -> LOG.info("Moving {} partition leaderships {}", count, move));
     return changes.toChanges();
+  }
+
+  private void countLeaderships() {
+    leaderCounts.clear();
+    preferredCounts.clear();
+    leaderWeights.clear();
+    meanEntriesPerSecond =
+        (long) metadata.getPartitions().stream()
+            .mapToLong(partition -> states.getState(partition).entriesPerSecond)
+            .average()
+            .orElse(0);
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      leaderCounts.incrementAndGet(partition.leaderId());
+      preferredCounts.incrementAndGet(partition.targetNodeIds()[0]);
+      leaderWeights.addAndGet(partition.leaderId(), getWeight(partition));
+    }
+  }
+
+  /** Returns for how many average partitions the traffic of {@code partition} counts. */
+  private long getWeight(PartitionMetadata partition) {
+    return Math.max(1, states.getState(partition).entriesPerSecond / (meanEntriesPerSecond + 1));
+  }
+
+  /**
+   * A failed broker's heaviest partitions are placed first, so that the others even out the load.
+   * They return last, when the broker's code is compiled.
+   */
+  private List<PartitionMetadata> listPartitionsInMoveOrder() {
+    List<PartitionMetadata> partitions = new ArrayList<>(metadata.getPartitions());
+    partitions.sort(
+        Comparator.comparingLong(
+            partition ->
+                (getWeight(partition) - 1) * (liveness.isHealthyFor(partition.leaderId(), 0) ? 1 : -1)));
+    return partitions;
   }
 
   private @Nullable Appointment findAppointment(PartitionMetadata partition, boolean balance) {
@@ -143,7 +177,7 @@ final class LeaderSelector {
           partition, Reason.LEADER_SHUTTING_DOWN, nodeId -> liveness.isHealthyFor(nodeId, 0));
     }
     if (leader.heartbeat.diskImpaired()) {
-      return appointBest(partition, Reason.DISK_IMPAIRED, this::isSettled);
+      return appointBest(partition, Reason.DISK_IMPAIRED, this::isStable);
     }
     if (leader.service.isDemoted()) {
       return appointBest(
@@ -158,32 +192,32 @@ final class LeaderSelector {
 
   private @Nullable Appointment replaceLeaderWithoutQuorum(PartitionMetadata partition) {
     PartitionStates.State state = states.getState(partition);
-    int[] settledNodeIds =
-        Arrays.stream(partition.replicaNodeIds()).filter(this::isSettled).toArray();
+    int[] stableNodeIds =
+        Arrays.stream(partition.replicaNodeIds()).filter(this::isStable).toArray();
     long nowNanos = clock.getActiveNanos();
     // Each appointee gets more time than the last, in case it has a long log to adopt.
     long backoffNanos =
         Math.min(4 * quorumTimeoutNanos, state.quorumFailureCount * quorumTimeoutNanos / 2);
     boolean majorityPossible =
-        partition.isReassigning() || 2 * settledNodeIds.length > partition.replicaNodeIds().length;
+        partition.isReassigning() || 2 * stableNodeIds.length > partition.replicaNodeIds().length;
     if (!majorityPossible || nowNanos - state.lastChangeNanos < backoffNanos) {
       return null;
     }
     // If the best candidate failed too, all take turns: any one may be the one that reaches a
     // majority.
     int nextNodeId =
-        settledNodeIds.length == 0
+        stableNodeIds.length == 0
             ? NodeIdentity.NO_NODE
-            : settledNodeIds[
-                (NodeIds.findIndex(settledNodeIds, partition.leaderId()) + 1)
-                    % settledNodeIds.length];
+            : stableNodeIds[
+                (NodeIds.findIndex(stableNodeIds, partition.leaderId()) + 1)
+                    % stableNodeIds.length];
     Appointment appointment =
         appointBest(
             partition,
             Reason.NO_QUORUM,
             nodeId ->
                 nodeId != partition.leaderId()
-                    && (state.quorumFailureCount == 0 ? isSettled(nodeId) : nodeId == nextNodeId));
+                    && (state.quorumFailureCount == 0 ? isStable(nodeId) : nodeId == nextNodeId));
     if (appointment != null) {
       state.quorumFailureCount++;
       state.earliestReturnNanos = nowNanos + 2 * preferredLeaderDelayNanos;
@@ -203,19 +237,16 @@ final class LeaderSelector {
             || clock.getActiveNanos() < states.getState(partition).earliestReturnNanos)) {
       return null;
     }
-    for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {
+    boolean isUrgent = leaderIsLeaving || isOverloaded(partition.leaderId());
+for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {
       int nodeId = targetNodeIds[index];
       BrokerSession broker = liveness.getUpSession(nodeId);
       if (broker != null
-          && liveness.isHealthyFor(
-              nodeId,
-              leaderIsLeaving || isOverloaded(partition.leaderId())
-                  ? settleNanos
-                  : preferredLeaderDelayNanos)
+          && liveness.isHealthyFor(nodeId, isUrgent ? stabilizationNanos : preferredLeaderDelayNanos)
           && report.voters().contains(getReplicaId(broker))
           && report.caughtUpNodeIds().contains(nodeId)
           && !broker.service.isImpaired()
-          && (leaderIsLeaving || broker.service.isBackoffOver(clock.getActiveNanos()))
+          && (isUrgent || broker.service.isBackoffOver(clock.getActiveNanos()))
           && plannedMoveCounts.get(nodeId)
               < (leaderIsLeaving ? MAX_PLANNED_MOVES_PER_BROKER : getReturnLimit(nodeId))) {
         plannedMoveCounts.incrementAndGet(nodeId);
@@ -250,16 +281,16 @@ final class LeaderSelector {
     Comparator<BrokerSession> ranking =
         Comparator.comparing(BrokerSession::isFitToLead)
             .thenComparing(broker -> voters.contains(getReplicaId(broker)))
-            .thenComparing(broker -> isSettled(broker.identity.nodeId()))
+            .thenComparing(broker -> isStable(broker.identity.nodeId()))
             .thenComparing(
                 broker ->
                     report != null && report.caughtUpNodeIds().contains(broker.identity.nodeId()))
-            .thenComparing(broker -> broker.service.isBackoffOver(clock.getActiveNanos()))
+            
             .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
             .thenComparing(
                 broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))
-            .thenComparing(this::isWarmEnough)
-            .thenComparingInt(broker -> -leaderCounts.get(broker.identity.nodeId()));
+            .thenComparing(broker -> isWarmEnough(broker, partition))
+            .thenComparingLong(broker -> -leaderWeights.get(broker.identity.nodeId()));
     BrokerSession best = null;
     for (int nodeId : partition.replicaNodeIds()) {
       BrokerSession broker = liveness.getUpSession(nodeId);
@@ -273,17 +304,18 @@ final class LeaderSelector {
   }
 
   /** A restarted broker serves many partitions at once far worse than a warm one serves all. */
-  private boolean isWarmEnough(BrokerSession broker) {
-    return leaderCounts.get(broker.identity.nodeId())
-        <= (1 + RETURN_GROWTH_FACTOR) * broker.maxLeaderCount;
+  private boolean isWarmEnough(BrokerSession broker, PartitionMetadata partition) {
+    long addedCount = Math.min(getWeight(partition), MAX_PLANNED_MOVES_PER_BROKER);
+    return leaderCounts.get(broker.identity.nodeId()) + addedCount
+        <= 1 + (1 + RETURN_GROWTH_FACTOR) * broker.maxLeaderCount;
   }
 
   private boolean isOverloaded(int nodeId) {
     return leaderCounts.get(nodeId) > 2 * preferredCounts.get(nodeId) + 1;
   }
 
-  private boolean isSettled(int nodeId) {
-    return liveness.isHealthyFor(nodeId, settleNanos);
+  private boolean isStable(int nodeId) {
+    return liveness.isHealthyFor(nodeId, stabilizationNanos);
   }
 
   private static ReplicaId getReplicaId(BrokerSession broker) {

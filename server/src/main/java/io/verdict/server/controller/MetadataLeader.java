@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.ErrorCode;
@@ -122,6 +123,10 @@ final class MetadataLeader {
 
   void onPartitionReports(List<PartitionReport> reports) {
     reports.forEach(partitionStates::recordReport);
+  }
+
+  void onPartitionLoads(PartitionLoads loads) {
+    loads.entriesPerSecondByGroupId().forEach(partitionStates::recordLoad);
   }
 
   /** Hands over to a controller that hears more brokers, so that a broken link disables none. */

@@ -1,5 +1,8 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
+import java.util.TreeMap;
+import io.verdict.protocol.net.Versions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,12 +30,16 @@ public final class PartitionReporter {
   /** Unchanged reports are repeated this often, in case the metadata leader missed one. */
   private static final long REPEAT_INTERVAL_NANOS = SECONDS.toNanos(10);
 
-  private static final long MAX_CAUGHT_UP_LAG = 256;
+  private static final long LOAD_INTERVAL_SECONDS = 2;
+ private static final long MAX_CAUGHT_UP_LAG = 256;
 
   private static final class Appointment {
     PartitionMetadata partition;
     long lastServingNanos;
     @Nullable PartitionReport sentReport;
+
+    /** The last index at the previous report of the loads, or 0. */
+    long measuredIndex;
 
     Appointment(PartitionMetadata partition, long nowNanos) {
       this.partition = partition;
@@ -76,6 +83,7 @@ public final class PartitionReporter {
             });
     context.loop().scheduleRepeating(SCAN_INTERVAL_NANOS, this::sendChangedReports);
     context.loop().scheduleRepeating(REPEAT_INTERVAL_NANOS, this::forgetSentReports);
+context.loop().scheduleRepeating(SECONDS.toNanos(LOAD_INTERVAL_SECONDS), this::sendLoads);
   }
 
   private void updateAppointment(int groupId) {
@@ -111,6 +119,22 @@ public final class PartitionReporter {
     if (!reports.isEmpty()
         && !context.cluster().sendToLeader(GroupIds.METADATA, new PartitionReports(reports))) {
       forgetSentReports();
+    }
+  }
+
+  private void sendLoads() {
+    Map<Integer, Long> rates = new TreeMap<>();
+    appointments.forEach(
+        (groupId, appointment) -> {
+          Replica replica = replicasByGroupId.apply(groupId);
+          long lastIndex = replica != null && replica.isLeader() ? replica.getLastIndex() : 0;
+          if (lastIndex > 0 && appointment.measuredIndex > 0) {
+            rates.put(groupId, (lastIndex - appointment.measuredIndex) / LOAD_INTERVAL_SECONDS);
+          }
+          appointment.measuredIndex = lastIndex;
+        });
+    if (!rates.isEmpty() && context.cluster().getMetadata().getClusterVersion() >= Versions.V2) {
+      context.cluster().sendToLeader(GroupIds.METADATA, new PartitionLoads(rates));
     }
   }
 

@@ -91,7 +91,7 @@ final class ServiceRecord {
   /** Takes the current observation, and returns whether the impairment has changed. */
   boolean updateSymptom(@Nullable Symptom observed, long nowNanos) {
     if (observed == null) {
-      boolean recovered = symptom != null && nowNanos - symptomSeenNanos > timing.getSettleNanos();
+      boolean recovered = symptom != null && nowNanos - symptomSeenNanos > timing.getStabilizationNanos();
       if (recovered) {
         endImpairment();
       }

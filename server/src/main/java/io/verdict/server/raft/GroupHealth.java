@@ -85,7 +85,9 @@ final class GroupHealth {
     return getNode(nodeId).slowness != null;
   }
 
-  boolean isHealthyFor(int nodeId, long durationNanos) {
+  long getQuorumRoundTripNanos(int nodeId) { return getNode(nodeId).quorumRoundTripNanos; }
+
+ boolean isHealthyFor(int nodeId, long durationNanos) {
     NodeState node = getNode(nodeId);
     return node.impairment == null && host.getNowNanos() - node.healthySinceNanos >= durationNanos;
   }

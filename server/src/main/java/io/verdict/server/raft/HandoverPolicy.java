@@ -36,6 +36,9 @@ final class HandoverPolicy {
   private long cooldownEndNanos;
   private long maxCooldownEndNanos;
 
+  /** Whether the cooldown follows the demotion of a slow leader's slow successor. */
+  private boolean isRepeatedCooldown;
+
   HandoverPolicy(RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
     this.host = host;
     this.replica = replica;
@@ -61,6 +64,7 @@ final class HandoverPolicy {
     }
     boolean isSlow = health.isSlow(leaderId);
     if (slowLeaderId != NO_NODE && slowLeaderId != leaderId) {
+ isRepeatedCooldown = nowNanos < maxCooldownEndNanos;
       cooldownEndNanos = nowNanos + timing.getMemoryNanos();
       maxCooldownEndNanos = nowNanos + MAX_COOLDOWN_FACTOR * timing.getMemoryNanos();
     } else if (isSlow && nowNanos < cooldownEndNanos) {
@@ -109,7 +113,12 @@ final class HandoverPolicy {
     boolean isStarting =
         replica.getTerm() > 1
             && nowNanos - leader.getStartNanos() < 2 * timing.getSuccessorGraceNanos();
-    return !isStarting && nowNanos >= cooldownEndNanos;
+    // The first successor may have a fault of its own, if it is slower than a busy node.
+    boolean mayHaveFault =
+        !isRepeatedCooldown
+            && health.getQuorumRoundTripNanos(host.getNodeId())
+                > host.getTiming().getOverloadedRoundTripNanos();
+    return !isStarting && (nowNanos >= cooldownEndNanos || mayHaveFault);
   }
 
   private static boolean isStall(Impairment impairment) {

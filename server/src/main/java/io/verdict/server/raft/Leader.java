@@ -132,7 +132,8 @@ final class Leader implements Role {
     }
     for (int nodeId : peerIds) {
       if (findReplicator(nodeId) == null) {
-        replicators.add(new Replicator(host, replica, this, nodeId, log.getLastIndex() + 1));
+        // A follower often lacks the end of the log, and a rejection would cost a round trip.
+replicators.add(new Replicator(host, replica, this, nodeId, log.getCommitIndex() + 1));
       }
     }
     replicators.forEach(Replicator::updateVoterStatus);

@@ -40,8 +40,11 @@ final class Takeover implements Role {
     long lastIndex;
     long lastTerm;
 
-    /** The first index to fetch; 0 before the first fetch. */
-    long nextIndex;
+    /** The first index to fetch. */
+ long nextIndex;
+
+ /** A response that arrived before the replica was fenced. */
+ @Nullable FetchedEntries prefetched;
 
     /** Whether its log conflicts with a committed entry, although it ends in a later term. */
     boolean diverged;
@@ -105,8 +108,8 @@ final class Takeover implements Role {
       // After a reconnect the node may have another identity.
       if (!connection.equals(peer.fenceConnection)) {
         peer.fenceConnection = connection;
-        peer.member = null;
-        peer.retryNanos = nowNanos;
+        peer.member = null; peer.retryNanos = nowNanos;
+ prefetchEntries(peer, connection);
       }
       if (peer.member == null && nowNanos >= peer.retryNanos) {
         peer.retryDelayNanos =
@@ -119,14 +122,27 @@ final class Takeover implements Role {
     }
   }
 
-  void handleFenceResponse(Connection connection, int nodeId, FenceResponse response) {
+  /** Under load a replica is often a few entries ahead, so this saves a round trip. */
+  private void prefetchEntries(PeerState peer, Connection connection) {
+    peer.nextIndex = log.getLastIndex() + 1;
+    peer.prefetched = null;
+    connection.send(new FetchEntries(replica.getGroupId(), replica.getTerm(), peer.nextIndex));
+  }
+
+void handleFenceResponse(Connection connection, int nodeId, FenceResponse response) {
     host.recordPosition(connection, response.walPosition());
     PeerState peer = peers.get(nodeId);
     if (peer != null && connection.equals(peer.fenceConnection)) {
       peer.member = Member.createFromPeer(connection, response.generation());
       peer.lastIndex = response.lastIndex();
       peer.lastTerm = response.lastTerm();
-      advanceTakeover();
+ FetchedEntries prefetched = peer.prefetched;
+ peer.prefetched = null;
+ if (prefetched != null && !prefetched.entries().isEmpty() && !host.getStore().isBacklogged()) {
+   handleEntries(nodeId, prefetched);
+ } else {
+   advanceTakeover();
+ }
     }
   }
 
@@ -142,9 +158,9 @@ final class Takeover implements Role {
   }
 
   private void fetchEntries(PeerState source) {
-    long expectedIndex = source.nextIndex == 0 ? log.getLastIndex() + 1 : source.nextIndex;
+    
     source.nextIndex =
-        Math.max(log.getCommitIndex() + 1, Math.min(expectedIndex, source.lastIndex));
+        Math.max(log.getCommitIndex() + 1, Math.min(source.nextIndex, source.lastIndex));
     fetchSource = source;
     fetchDeadlineNanos = host.getNowNanos() + host.getTiming().getFetchTimeoutNanos();
     host.sendToNode(
@@ -161,7 +177,11 @@ final class Takeover implements Role {
     if (source.equals(fetchSource)) {
       fetchSource = null;
     }
-    // Entries may be truncated only in favor of a log that is more up to date at this moment.
+    if (source.member == null) {
+ source.prefetched = response;
+ return;
+}
+// Entries may be truncated only in favor of a log that is more up to date at this moment.
     if (log.compareToEnd(response.lastIndex(), response.lastTerm()) < 0
         && response.previousIndex() < response.lastIndex()) {
       adoptEntries(source, response);

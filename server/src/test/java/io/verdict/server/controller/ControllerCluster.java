@@ -232,7 +232,7 @@ final class ControllerCluster {
     assertThat(response.error()).as(response.detail()).isEqualTo(ErrorCode.NONE);
   }
 
-  /** Creates the topic {@code orders}, and runs until every broker counts as settled. */
+  /** Creates the topic {@code orders}, and runs until every broker counts as stable. */
   ControllerCluster createTopic(int partitionCount) {
     performOperation(new CreateTopic("orders", partitionCount, 3, Map.of()));
     runUntil(this::areAllPartitionsServing);

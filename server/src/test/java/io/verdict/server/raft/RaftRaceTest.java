@@ -1,5 +1,7 @@
 package io.verdict.server.raft;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.verdict.server.raft.RaftTestCluster.DROP_NOTHING;
 import static io.verdict.server.raft.RaftTestCluster.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -263,8 +265,25 @@ class RaftRaceTest {
     assertThat(results).containsExactly(true, false);
   }
 
-  @Test
-  void fenceIsAnsweredOnlyAfterItsTermIsDurable() {
+  @ParameterizedTest
+  @ValueSource(ints = {B, C})
+  void takeoverNeedsTwoRoundTripsWhicheverReplicaIsAhead(int aheadNodeId) {
+    cluster.foundGroup(PARTITION, A, B, C);
+    Replica leader = cluster.appointLeader(PARTITION, A, 1);
+    cluster.runForMillis(500);
+    cluster.filter = (sourceId, targetId, message) -> sourceId == A && targetId != aheadNodeId;
+    cluster.commitCommands(leader, 1);
+    cluster.getNode(A).kill();
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(50), Duration.ofMillis(51));
+
+    getReplica(B).acceptAppointment(2);
+    cluster.runForMillis(250);
+
+    assertThat(getReplica(B).isLeader()).isTrue();
+    assertThat(cluster.getNode(B).getCommandCount(PARTITION)).isEqualTo(1);
+  }
+
+  @Test void fenceIsAnsweredOnlyAfterItsTermIsDurable() {
     cluster.foundGroup(PARTITION, A, B, C);
     cluster.appointLeader(PARTITION, A, 1);
     cluster.runForMillis(500);
