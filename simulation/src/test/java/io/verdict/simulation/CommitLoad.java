@@ -37,16 +37,12 @@ final class CommitLoad {
 
   /** Starts checkouts for {@code duration}, and waits until all of them have committed. */
   Latencies measureLatencies(Duration duration) {
- return measureLatencies(duration, scenario.simulation.workload.listPermanentPartitions()); }
+    return measureLatencies(duration, scenario.simulation.workload.listPermanentPartitions());
+  }
 
- Latencies measureLatencies(Duration duration, List<CheckoutAttempt.Target> targets) {
+  Latencies measureLatencies(Duration duration, List<CheckoutAttempt.Target> targets) {
     var script =
-        new CheckoutAttempt.Script(
-            Api.COMMIT_RECORDS,
-            Intent.COMMIT,
-            targets,
-            0,
-            Duration.ZERO);
+        new CheckoutAttempt.Script(Api.COMMIT_RECORDS, Intent.COMMIT, targets, 0, Duration.ZERO);
     List<Long> latenciesMillis = new ArrayList<>();
     List<CheckoutAttempt> attempts = new ArrayList<>();
     for (int index = 0; index < duration.dividedBy(INTERVAL); index++) {

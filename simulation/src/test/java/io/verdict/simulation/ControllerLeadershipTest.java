@@ -1,6 +1,5 @@
 package io.verdict.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -207,14 +206,16 @@ class ControllerLeadershipTest {
   @Test
   void loadThatOverwhelmsEveryLeaderMovesItsShardTwice() {
     // One step of 190 ms would be a silence, and cause an election.
-delayEveryLeader(3, Duration.ofMillis(95)); scenario.runFor(Duration.ofMillis(300)); delayEveryLeader(3, Duration.ofMillis(190));
+    delayEveryLeader(3, Duration.ofMillis(95));
+    scenario.runFor(Duration.ofMillis(300));
+    delayEveryLeader(3, Duration.ofMillis(190));
 
     scenario.runFor(FAULT_DURATION);
 
     assertThat(scenario.cluster.findLeader(3).findReplica(3).getTerm()).isEqualTo(3);
   }
 
-@Test
+  @Test
   void pausesOfAllControllersExtendTheTimeout() {
     for (SimulatedNode node : scenario.cluster.controllers) {
       scenario.context.scheduleRepeating(
@@ -237,7 +238,7 @@ delayEveryLeader(3, Duration.ofMillis(95)); scenario.runFor(Duration.ofMillis(30
         });
   }
 
-private long measureLongestCommit(Runnable fault) {
+  private long measureLongestCommit(Runnable fault) {
     scenario.context.simulator.schedule(Duration.ofMillis(200), fault);
     long longestMillis = load.measureLatencies(Duration.ofSeconds(1)).getMaxMillis();
     assertThat(getLeaderIds()).doesNotContain(1);

@@ -1,26 +1,26 @@
 package io.verdict.simulation;
 
-import io.verdict.testkit.history.Event.Api;
-import io.verdict.testkit.history.Event.Intent;
-import io.verdict.client.Aborted;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
-import io.verdict.protocol.message.TunnelMessage.TunnelData;
-import io.verdict.protocol.message.MessageCodec;
-import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
-import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.transaction.TransactionHandle;
-import io.verdict.client.FinalOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Aborted;
+import io.verdict.client.FinalOutcome;
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.message.TunnelMessage.TunnelData;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.testkit.history.Event.Api;
+import io.verdict.testkit.history.Event.Intent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One link stays failed, and its traffic takes a third node. Nodes 0 to 2 are controllers. */
 class LinkRoutingTest {
@@ -137,7 +137,8 @@ class LinkRoutingTest {
     assertThat(outcome.join()).isInstanceOf(Aborted.class);
   }
 
-  @Test void pausedNodeChangesNoRoute() {
+  @Test
+  void pausedNodeChangesNoRoute() {
     Scenario scenario = Scenario.startCluster(3, 3, 1);
     scenario.cluster.nodes.get(1).getProcess().pauseFor(Duration.ofSeconds(2));
 

@@ -263,7 +263,8 @@ class PartitionLeadershipTest {
     List<PartitionMetadata> leaderships = listLeaderships(broker);
     PartitionMetadata hot = leaderships.get(0);
     String topic = scenario.cluster.getMetadata().getTopic(hot.topicId()).name();
-    load.measureLatencies(ofSeconds(5), List.of(new CheckoutAttempt.Target(topic, hot.partitionIndex())));
+    load.measureLatencies(
+        ofSeconds(5), List.of(new CheckoutAttempt.Target(topic, hot.partitionIndex())));
 
     broker.killProcess();
     scenario.runFor(ofMillis(200));
@@ -275,7 +276,8 @@ class PartitionLeadershipTest {
         .containsExactly(hot);
   }
 
-  @Test void movesNothingWhenSaturationSpreadsRoundTrips() {
+  @Test
+  void movesNothingWhenSaturationSpreadsRoundTrips() {
     long epochSum = sumLeaderEpochs();
     List<SimulatedNode> cell = scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId());
     for (SimulatedNode node : cell) {

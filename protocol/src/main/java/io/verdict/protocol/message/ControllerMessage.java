@@ -1,6 +1,5 @@
 package io.verdict.protocol.message;
 
-import java.util.Map;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Tag;
@@ -11,6 +10,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.ScramUser;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +124,8 @@ public sealed interface ControllerMessage extends Message {
 
   /** Tells the metadata leader the recent traffic of the partitions that the sender leads. */
   @Tag(31)
-  record PartitionLoads(Map<Integer, Long> entriesPerSecondByGroupId) implements ControllerMessage, NodeOnly {}
+  record PartitionLoads(Map<Integer, Long> entriesPerSecondByGroupId)
+      implements ControllerMessage, NodeOnly {}
 
   /** Tells the metadata leader how many brokers' heartbeats reach the sending controller. */
   @Tag(12)

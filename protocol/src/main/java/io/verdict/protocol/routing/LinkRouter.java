@@ -1,6 +1,5 @@
 package io.verdict.protocol.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * after any other failure.
  */
 public final class LinkRouter implements AutoCloseable {
-  
 
   /** With more links than this, idle brokers are pinged less often, which bounds the ping rate. */
   private static final int PINGS_PER_INTERVAL = 32;

@@ -37,7 +37,7 @@ final class NetworkPath {
   private long waitStartNanos = NEVER;
   private long responsiveSinceNanos = NEVER;
   private int pongCount;
-private boolean isOverdue;
+  private boolean isOverdue;
   private boolean hasReceivedMessage;
 
   NetworkPath(Clock clock, TunnelTable tunnels, Connector connector) {
@@ -69,9 +69,11 @@ private boolean isOverdue;
     return clock.getActiveNanos() - responsiveSinceNanos >= durationNanos;
   }
 
-  int getPongCount() { return pongCount; }
+  int getPongCount() {
+    return pongCount;
+  }
 
-/** Returns a group of the remote event loop from which a response was last expected. */
+  /** Returns a group of the remote event loop from which a response was last expected. */
   int getTestedGroupId() {
     return testedGroupId;
   }
@@ -182,7 +184,8 @@ private boolean isOverdue;
         tunnels.handleMessage(source, tunnelMessage);
         return;
       }
-      if (message instanceof Pong) { pongCount++;
+      if (message instanceof Pong) {
+        pongCount++;
         recordResponse();
       }
       handler.onMessage(source, message);

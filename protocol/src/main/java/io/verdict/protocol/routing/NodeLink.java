@@ -77,7 +77,9 @@ final class NodeLink {
     if (detour != null) {
       checkDetour(detour, timing);
     }
-    if (!directPath.isOverdue()) { isFailureConfirmed = false; relayAttemptCount = 0;
+    if (!directPath.isOverdue()) {
+      isFailureConfirmed = false;
+      relayAttemptCount = 0;
     } else if (detour == null && isNodeExpected && isRelayAttemptDue(timing)) {
       openDetour();
     }
@@ -117,7 +119,7 @@ final class NodeLink {
       // The relay is only a precaution now, so its own failure must not cost a heartbeat timeout.
       current.path.checkResponse(0, timing.getResponseTimeoutNanos(1));
     }
-if (current.path.isOverdue()
+    if (current.path.isOverdue()
         || directPath.isResponsiveFor(isFailed ? timing.getRecoveryNanos() : 0)) {
       if (isFailed) {
         LOG.info("Node {} is no longer reached through node {}", nodeId, current.relayId);

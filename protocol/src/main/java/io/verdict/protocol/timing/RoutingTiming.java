@@ -1,6 +1,7 @@
 package io.verdict.protocol.timing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /** The durations with which a failed link is detected and bypassed. */
 public record RoutingTiming(Timing timing) {
   public static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -28,7 +29,7 @@ public record RoutingTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
-/** Returns the delay between relays once several have failed, so the node is probably down. */
+  /** Returns the delay between relays once several have failed, so the node is probably down. */
   public long getRelayBackoffNanos() {
     return 2 * timing.getDurableResponseNanos();
   }

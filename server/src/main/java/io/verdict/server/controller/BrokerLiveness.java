@@ -229,7 +229,7 @@ final class BrokerLiveness {
       maxGapNanos = 0;
     }
     long timeoutNanos = getTimeoutNanos();
-if (areMostBrokersSilent(nowNanos, timeoutNanos / 2)) {
+    if (areMostBrokersSilent(nowNanos, timeoutNanos / 2)) {
       if (nowNanos - isolationEndNanos > minTimeoutNanos) {
         isolationStartNanos = nowNanos;
       }

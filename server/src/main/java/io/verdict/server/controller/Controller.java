@@ -1,6 +1,5 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
 import io.verdict.protocol.message.ControllerMessage.BrokerReachability;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
@@ -116,7 +116,8 @@ public final class Controller {
             leader.onPartitionLoads(loads);
           }
         });
-dispatcher.register( BrokerReachability.class,
+    dispatcher.register(
+        BrokerReachability.class,
         (connection, message) -> {
           if (leader != null) {
             int nodeId = Objects.requireNonNull(connection.getPeer().node()).nodeId();

@@ -1,19 +1,18 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.metadata.PartitionMetadata;
-import java.util.Arrays;
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment.Cause;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +77,9 @@ final class ImpairmentDetector {
       if (symptom != null
           && !record.isDemoted()
           && shouldDemote(session, symptom.cause(), evidence, sessions)) {
-        boolean followsPeerDemotion = streamPeers(session).anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
-record.startDemotion(symptom, followsPeerDemotion, nowNanos);
+        boolean followsPeerDemotion =
+            streamPeers(session).anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
+        record.startDemotion(symptom, followsPeerDemotion, nowNanos);
         changed = true;
       }
     }

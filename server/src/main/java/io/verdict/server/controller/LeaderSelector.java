@@ -1,7 +1,5 @@
 package io.verdict.server.controller;
 
-import org.agrona.collections.Long2LongCounterMap;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.ReplicaId;
@@ -13,6 +11,7 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,8 +68,8 @@ final class LeaderSelector {
   private final Int2IntCounterMap preferredCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
   private final Long2LongCounterMap leaderWeights = new Long2LongCounterMap(0);
-private long meanEntriesPerSecond;
-private long nextReturnNanos;
+  private long meanEntriesPerSecond;
+  private long nextReturnNanos;
   private boolean isReturnDue;
   private int remainingReturnCount;
 
@@ -92,14 +92,15 @@ private long nextReturnNanos;
   /** Returns new appointments; with {@code balance}, also a few that no failure requires. */
   List<Change> selectLeaders(boolean balance) {
     countLeaderships();
-plannedMoveCounts.clear();
+    plannedMoveCounts.clear();
     remainingReturnCount =
         Math.max(
             MAX_PLANNED_MOVES_PER_BROKER, metadata.getPartitions().size() / RETURN_SHARE_DIVISOR);
     isReturnDue = clock.getActiveNanos() >= nextReturnNanos && !liveness.isAnyBrokerLate();
     PartitionChanges changes = new PartitionChanges();
     Map<String, Integer> moveCounts = new TreeMap<>();
-    for (PartitionMetadata partition : listPartitionsInMoveOrder()) { Appointment appointment = findAppointment(partition, balance);
+    for (PartitionMetadata partition : listPartitionsInMoveOrder()) {
+      Appointment appointment = findAppointment(partition, balance);
       if (appointment != null) {
         if (appointment.reason == Reason.PREFERRED_LEADER) {
           nextReturnNanos = clock.getActiveNanos() + RETURN_INTERVAL_NANOS;
@@ -113,8 +114,8 @@ plannedMoveCounts.clear();
             partition.leaderEpoch() + 1);
         leaderCounts.decrementAndGet(partition.leaderId());
         leaderCounts.incrementAndGet(leader.nodeId());
-leaderWeights.addAndGet(partition.leaderId(), -getWeight(partition));
-leaderWeights.addAndGet(leader.nodeId(), getWeight(partition));
+        leaderWeights.addAndGet(partition.leaderId(), -getWeight(partition));
+        leaderWeights.addAndGet(leader.nodeId(), getWeight(partition));
         moveCounts.merge(
             "from broker %d to broker %d: %s"
                 .formatted(partition.leaderId(), leader.nodeId(), appointment.reason),
@@ -132,10 +133,11 @@ leaderWeights.addAndGet(leader.nodeId(), getWeight(partition));
     preferredCounts.clear();
     leaderWeights.clear();
     meanEntriesPerSecond =
-        (long) metadata.getPartitions().stream()
-            .mapToLong(partition -> states.getState(partition).entriesPerSecond)
-            .average()
-            .orElse(0);
+        (long)
+            metadata.getPartitions().stream()
+                .mapToLong(partition -> states.getState(partition).entriesPerSecond)
+                .average()
+                .orElse(0);
     for (PartitionMetadata partition : metadata.getPartitions()) {
       leaderCounts.incrementAndGet(partition.leaderId());
       preferredCounts.incrementAndGet(partition.targetNodeIds()[0]);
@@ -157,7 +159,8 @@ leaderWeights.addAndGet(leader.nodeId(), getWeight(partition));
     partitions.sort(
         Comparator.comparingLong(
             partition ->
-                (getWeight(partition) - 1) * (liveness.isHealthyFor(partition.leaderId(), 0) ? 1 : -1)));
+                (getWeight(partition) - 1)
+                    * (liveness.isHealthyFor(partition.leaderId(), 0) ? 1 : -1)));
     return partitions;
   }
 
@@ -238,11 +241,12 @@ leaderWeights.addAndGet(leader.nodeId(), getWeight(partition));
       return null;
     }
     boolean isUrgent = leaderIsLeaving || isOverloaded(partition.leaderId());
-for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {
+    for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index++) {
       int nodeId = targetNodeIds[index];
       BrokerSession broker = liveness.getUpSession(nodeId);
       if (broker != null
-          && liveness.isHealthyFor(nodeId, isUrgent ? stabilizationNanos : preferredLeaderDelayNanos)
+          && liveness.isHealthyFor(
+              nodeId, isUrgent ? stabilizationNanos : preferredLeaderDelayNanos)
           && report.voters().contains(getReplicaId(broker))
           && report.caughtUpNodeIds().contains(nodeId)
           && !broker.service.isImpaired()
@@ -285,7 +289,6 @@ for (int index = 0; index < (leaderIsLeaving ? targetNodeIds.length : 1); index+
             .thenComparing(
                 broker ->
                     report != null && report.caughtUpNodeIds().contains(broker.identity.nodeId()))
-            
             .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
             .thenComparing(
                 broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))

@@ -1,6 +1,5 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.verdict.protocol.ErrorCode;
@@ -8,6 +7,7 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;

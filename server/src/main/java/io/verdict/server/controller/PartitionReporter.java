@@ -1,16 +1,15 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
-import java.util.TreeMap;
-import io.verdict.protocol.net.Versions;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class PartitionReporter {
   private static final long REPEAT_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private static final long LOAD_INTERVAL_SECONDS = 2;
- private static final long MAX_CAUGHT_UP_LAG = 256;
+  private static final long MAX_CAUGHT_UP_LAG = 256;
 
   private static final class Appointment {
     PartitionMetadata partition;
@@ -83,7 +83,7 @@ public final class PartitionReporter {
             });
     context.loop().scheduleRepeating(SCAN_INTERVAL_NANOS, this::sendChangedReports);
     context.loop().scheduleRepeating(REPEAT_INTERVAL_NANOS, this::forgetSentReports);
-context.loop().scheduleRepeating(SECONDS.toNanos(LOAD_INTERVAL_SECONDS), this::sendLoads);
+    context.loop().scheduleRepeating(SECONDS.toNanos(LOAD_INTERVAL_SECONDS), this::sendLoads);
   }
 
   private void updateAppointment(int groupId) {

@@ -26,7 +26,7 @@ final class PartitionStates {
     /** The time before which leadership does not return to the preferred replica. */
     long earliestReturnNanos;
 
- long entriesPerSecond;
+    long entriesPerSecond;
   }
 
   private final Clock clock;

@@ -1,7 +1,7 @@
 package io.verdict.server.controller;
 
-import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +24,13 @@ final class ServiceRecord {
 
   private @Nullable Symptom symptom;
   private boolean demoted;
+
   /** Whether the load of its partitions may have caused the latest demotion. */
   private boolean isLoadSuspected;
+
   private long onsetNanos = NEVER;
   private long holdDownEndNanos = NEVER;
- private long demotionEndNanos = NEVER;
+  private long demotionEndNanos = NEVER;
 
   /** When {@link #symptom}'s cause was last observed. */
   private long causeSeenNanos = NEVER;
@@ -91,7 +93,8 @@ final class ServiceRecord {
   /** Takes the current observation, and returns whether the impairment has changed. */
   boolean updateSymptom(@Nullable Symptom observed, long nowNanos) {
     if (observed == null) {
-      boolean recovered = symptom != null && nowNanos - symptomSeenNanos > timing.getStabilizationNanos();
+      boolean recovered =
+          symptom != null && nowNanos - symptomSeenNanos > timing.getStabilizationNanos();
       if (recovered) {
         endImpairment();
       }
@@ -114,7 +117,9 @@ final class ServiceRecord {
   void startDemotion(Symptom observed, boolean followsPeerDemotion, long nowNanos) {
     symptom = observed;
     demoted = true;
-    isLoadSuspected = observed.cause() == Cause.SLOW || (observed.cause() == Cause.UNRESPONSIVE && followsPeerDemotion);
+    isLoadSuspected =
+        observed.cause() == Cause.SLOW
+            || (observed.cause() == Cause.UNRESPONSIVE && followsPeerDemotion);
     boolean isRelapse = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRelapse ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }
@@ -143,7 +148,8 @@ final class ServiceRecord {
   void updateSilence(boolean isSilent, long nowNanos) {
     if (isSilent) {
       silenceStartNanos = silenceStartNanos == NEVER ? nowNanos : silenceStartNanos;
-      return; }
+      return;
+    }
     // A longer silence was an outage, which says nothing about the pauses of healthy brokers.
     if (nowNanos - silenceStartNanos < timing.getBrokerTimeoutNanos()) {
       pauseNanos = Math.max(getRecentPauseNanos(nowNanos), nowNanos - silenceStartNanos);

@@ -85,9 +85,11 @@ final class GroupHealth {
     return getNode(nodeId).slowness != null;
   }
 
-  long getQuorumRoundTripNanos(int nodeId) { return getNode(nodeId).quorumRoundTripNanos; }
+  long getQuorumRoundTripNanos(int nodeId) {
+    return getNode(nodeId).quorumRoundTripNanos;
+  }
 
- boolean isHealthyFor(int nodeId, long durationNanos) {
+  boolean isHealthyFor(int nodeId, long durationNanos) {
     NodeState node = getNode(nodeId);
     return node.impairment == null && host.getNowNanos() - node.healthySinceNanos >= durationNanos;
   }

@@ -64,7 +64,7 @@ final class HandoverPolicy {
     }
     boolean isSlow = health.isSlow(leaderId);
     if (slowLeaderId != NO_NODE && slowLeaderId != leaderId) {
- isRepeatedCooldown = nowNanos < maxCooldownEndNanos;
+      isRepeatedCooldown = nowNanos < maxCooldownEndNanos;
       cooldownEndNanos = nowNanos + timing.getMemoryNanos();
       maxCooldownEndNanos = nowNanos + MAX_COOLDOWN_FACTOR * timing.getMemoryNanos();
     } else if (isSlow && nowNanos < cooldownEndNanos) {

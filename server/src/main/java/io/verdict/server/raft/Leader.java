@@ -133,7 +133,7 @@ final class Leader implements Role {
     for (int nodeId : peerIds) {
       if (findReplicator(nodeId) == null) {
         // A follower often lacks the end of the log, and a rejection would cost a round trip.
-replicators.add(new Replicator(host, replica, this, nodeId, log.getCommitIndex() + 1));
+        replicators.add(new Replicator(host, replica, this, nodeId, log.getCommitIndex() + 1));
       }
     }
     replicators.forEach(Replicator::updateVoterStatus);

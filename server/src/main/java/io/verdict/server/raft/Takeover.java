@@ -41,10 +41,10 @@ final class Takeover implements Role {
     long lastTerm;
 
     /** The first index to fetch. */
- long nextIndex;
+    long nextIndex;
 
- /** A response that arrived before the replica was fenced. */
- @Nullable FetchedEntries prefetched;
+    /** A response that arrived before the replica was fenced. */
+    @Nullable FetchedEntries prefetched;
 
     /** Whether its log conflicts with a committed entry, although it ends in a later term. */
     boolean diverged;
@@ -108,8 +108,9 @@ final class Takeover implements Role {
       // After a reconnect the node may have another identity.
       if (!connection.equals(peer.fenceConnection)) {
         peer.fenceConnection = connection;
-        peer.member = null; peer.retryNanos = nowNanos;
- prefetchEntries(peer, connection);
+        peer.member = null;
+        peer.retryNanos = nowNanos;
+        prefetchEntries(peer, connection);
       }
       if (peer.member == null && nowNanos >= peer.retryNanos) {
         peer.retryDelayNanos =
@@ -129,20 +130,22 @@ final class Takeover implements Role {
     connection.send(new FetchEntries(replica.getGroupId(), replica.getTerm(), peer.nextIndex));
   }
 
-void handleFenceResponse(Connection connection, int nodeId, FenceResponse response) {
+  void handleFenceResponse(Connection connection, int nodeId, FenceResponse response) {
     host.recordPosition(connection, response.walPosition());
     PeerState peer = peers.get(nodeId);
     if (peer != null && connection.equals(peer.fenceConnection)) {
       peer.member = Member.createFromPeer(connection, response.generation());
       peer.lastIndex = response.lastIndex();
       peer.lastTerm = response.lastTerm();
- FetchedEntries prefetched = peer.prefetched;
- peer.prefetched = null;
- if (prefetched != null && !prefetched.entries().isEmpty() && !host.getStore().isBacklogged()) {
-   handleEntries(nodeId, prefetched);
- } else {
-   advanceTakeover();
- }
+      FetchedEntries prefetched = peer.prefetched;
+      peer.prefetched = null;
+      if (prefetched != null
+          && !prefetched.entries().isEmpty()
+          && !host.getStore().isBacklogged()) {
+        handleEntries(nodeId, prefetched);
+      } else {
+        advanceTakeover();
+      }
     }
   }
 
@@ -158,7 +161,7 @@ void handleFenceResponse(Connection connection, int nodeId, FenceResponse respon
   }
 
   private void fetchEntries(PeerState source) {
-    
+
     source.nextIndex =
         Math.max(log.getCommitIndex() + 1, Math.min(source.nextIndex, source.lastIndex));
     fetchSource = source;
@@ -178,10 +181,10 @@ void handleFenceResponse(Connection connection, int nodeId, FenceResponse respon
       fetchSource = null;
     }
     if (source.member == null) {
- source.prefetched = response;
- return;
-}
-// Entries may be truncated only in favor of a log that is more up to date at this moment.
+      source.prefetched = response;
+      return;
+    }
+    // Entries may be truncated only in favor of a log that is more up to date at this moment.
     if (log.compareToEnd(response.lastIndex(), response.lastTerm()) < 0
         && response.previousIndex() < response.lastIndex()) {
       adoptEntries(source, response);

@@ -1,7 +1,5 @@
 package io.verdict.server.raft;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.verdict.server.raft.RaftTestCluster.DROP_NOTHING;
 import static io.verdict.server.raft.RaftTestCluster.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleavings that break an obvious implementation. The nodes A to E have the ids 0 to 4. */
 class RaftRaceTest {
@@ -283,7 +283,8 @@ class RaftRaceTest {
     assertThat(cluster.getNode(B).getCommandCount(PARTITION)).isEqualTo(1);
   }
 
-  @Test void fenceIsAnsweredOnlyAfterItsTermIsDurable() {
+  @Test
+  void fenceIsAnsweredOnlyAfterItsTermIsDurable() {
     cluster.foundGroup(PARTITION, A, B, C);
     cluster.appointLeader(PARTITION, A, 1);
     cluster.runForMillis(500);
