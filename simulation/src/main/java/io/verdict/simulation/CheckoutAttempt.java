@@ -72,7 +72,8 @@ final class CheckoutAttempt {
     checkout.attempts.add(this);
     for (Target target : script.partitions()) {
       byte[] value = Topics.createValue(checkout.id, number, records.size());
-      records.add(new ProducerRecord<>(target.topic(), target.partition(), null, value));
+      records.add(
+          new ProducerRecord<>(target.topic(), target.partition(), Topics.createKey(value), value));
     }
   }
 

@@ -32,6 +32,11 @@ final class CheckoutWorkload {
   private final double abandonProbability;
   private boolean isRunning;
 
+  /**
+   * Has an element for each attempt that waits for the loop of its producer, which may be paused.
+   */
+  private final List<SimulatedProducer> startingProducers = new ArrayList<>();
+
   CheckoutWorkload(RunContext context, SimulatedCluster cluster) {
     this.context = context;
     this.cluster = cluster;
@@ -63,6 +68,7 @@ final class CheckoutWorkload {
   /** Returns whether every call has returned. */
   boolean isIdle() {
     return resolvers.stream().allMatch(Resolver::isIdle)
+        && startingProducers.stream().noneMatch(producer -> producer.process.isAlive())
         && checkouts.stream()
             .flatMap(checkout -> checkout.attempts.stream())
             .noneMatch(CheckoutAttempt::isPending);
@@ -104,7 +110,14 @@ final class CheckoutWorkload {
   private void submitAttempt(Checkout checkout) {
     SimulatedProducer producer = producers.drawOpenProducer();
     if (producer != null) {
-      producer.getLoop().execute(() -> startAttempt(checkout, producer));
+      startingProducers.add(producer);
+      producer
+          .getLoop()
+          .execute(
+              () -> {
+                startingProducers.remove(producer);
+                startAttempt(checkout, producer);
+              });
     }
   }
 

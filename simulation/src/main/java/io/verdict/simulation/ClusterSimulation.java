@@ -33,7 +33,11 @@ public final class ClusterSimulation {
 
   private static final double AUDIT_PROBABILITY = 0.2;
   private static final double KAFKA_PROBABILITY = 0.5;
+  private static final double COMPACTION_PROBABILITY = 0.3;
   private static final double PARTIAL_FAILURE_PROBABILITY = 0.3;
+
+  private static final List<String> CHECKOUT_TOPICS =
+      List.of(Topics.PERMANENT.get(0), Topics.PERMANENT.get(1), Topics.TEMPORARY);
 
   final RunContext context;
   final SimulatedCluster cluster;
@@ -42,7 +46,11 @@ public final class ClusterSimulation {
   final ActiveFaults faults;
 
   final SafetyMonitor monitor;
+  private final CompactionWorkload compaction;
   private final List<SimulatedReader> readers = new ArrayList<>();
+
+  /** The records of {@link Topics#TEMPORARY}, which are not part of the history. */
+  private final List<Delivery> temporaryDeliveries = new ArrayList<>();
 
   ClusterSimulation(RunContext context, ClusterPlan plan) {
     this.context = context;
@@ -52,11 +60,11 @@ public final class ClusterSimulation {
     workload = new CheckoutWorkload(context, cluster);
     kafka = new KafkaWorkload(context, cluster, workload);
     faults = new ActiveFaults(context, cluster);
-    readers.add(new SimulatedReader(context, cluster, 0, /* readsFollowers= */ false));
+    compaction = new CompactionWorkload(context, cluster, workload);
+    startReader(/* readsFollowers= */ false);
     setInterceptor((sourceHost, targetHost, message) -> 0);
     cluster.startNodes();
-    for (String topic :
-        List.of(Topics.PERMANENT.get(0), Topics.PERMANENT.get(1), Topics.TEMPORARY)) {
+    for (String topic : CHECKOUT_TOPICS) {
       workload
           .resolvers
           .get(0)
@@ -83,6 +91,7 @@ public final class ClusterSimulation {
         AvailabilityCheck.checkAvailability(simulation);
       }
       simulation.auditAnswers();
+      simulation.compaction.checkLatestValues(READ_TIMEOUT);
       simulation.checkHistory();
     } catch (AssertionError | RuntimeException violation) {
       failure = String.valueOf(violation.getMessage());
@@ -129,6 +138,9 @@ public final class ClusterSimulation {
     if (context.drawEvent(KAFKA_PROBABILITY)) {
       kafka.startClients();
     }
+    if (context.drawEvent(COMPACTION_PROBABILITY)) {
+      compaction.startClients();
+    }
     long endNanos = context.getNowNanos() + MIN_FAULT_DURATION.toNanos();
     runFaultsUntil(
         injector,
@@ -155,15 +167,37 @@ public final class ClusterSimulation {
   void checkRecovery() {
     workload.stopArrivals();
     kafka.stopClients();
+    compaction.stopClients();
     commitToAllPartitions();
     context.waitUntil(
         "every call has returned",
         Duration.ofSeconds(45),
-        () -> workload.isIdle() && kafka.isIdle());
-    readers.add(
-        new SimulatedReader(context, cluster, 1, /* readsFollowers= */ context.drawEvent(0.5)));
+        () -> workload.isIdle() && kafka.isIdle() && compaction.isIdle());
+    startReader(/* readsFollowers= */ context.drawEvent(0.5));
     context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
     context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
+  }
+
+  private void startReader(boolean readsFollowers) {
+    int readerId = readers.size();
+    context.recordEvent(new Event.Subscription(context.createTimestamp(), readerId));
+    SimulatedReader.Sink sink =
+        (topicIndex, partitionIndex, record) -> {
+          Delivery delivery =
+              Topics.parseDelivery(
+                  context.createTimestamp(),
+                  readerId,
+                  topicIndex,
+                  partitionIndex,
+                  record.offset(),
+                  record.value());
+          if (topicIndex < Topics.PERMANENT.size()) {
+            context.recordEvent(delivery);
+          } else {
+            temporaryDeliveries.add(delivery);
+          }
+        };
+    readers.add(new SimulatedReader(context, cluster, CHECKOUT_TOPICS, readsFollowers, sink));
   }
 
   private boolean haveReadersReachedEnd() {
@@ -262,14 +296,12 @@ public final class ClusterSimulation {
     if (!result.isPassed()) {
       throw new AssertionError(result.formatText());
     }
-    for (SimulatedReader reader : readers) {
-      for (Delivery delivery : reader.getTemporaryDeliveries()) {
-        // Each record of the temporary topic must belong to a transaction that was delivered.
-        if (!delivery.intact()
-            || !deliveredAttempts.contains(
-                List.of(delivery.checkoutId(), (long) delivery.attempt()))) {
-          throw new AssertionError("An uncommitted record was delivered: " + delivery);
-        }
+    for (Delivery delivery : temporaryDeliveries) {
+      // Each record of the temporary topic must belong to a transaction that was delivered.
+      if (!delivery.intact()
+          || !deliveredAttempts.contains(
+              List.of(delivery.checkoutId(), (long) delivery.attempt()))) {
+        throw new AssertionError("An uncommitted record was delivered: " + delivery);
       }
     }
   }

@@ -200,16 +200,26 @@ final class FaultInjector {
       case PRODUCER_REPLACEMENT -> workload.producers.openReplacement();
       case REASSIGNMENT ->
           reassignPartition(
-              context.drawEvent(0.3) ? Topics.TEMPORARY : context.drawElement(Topics.PERMANENT),
+              drawTopic(),
               context.random.nextInt(cluster.plan.partitionCount()),
               context.random.nextInt(1, 4));
       case DRAIN -> drainBroker(context.drawElement(cluster.brokers), duration);
+      case CLEANUP_POLICY_CHANGE ->
+          submitOperation(
+              new AdminOperation.ConfigureTopic(drawTopic(),
+                  Topics.createCompactionSettings(
+                      context.drawElement(List.of("compact", "compact,delete", "delete"))),
+                  List.of()));
       case TOPIC_RECREATION ->
           submitOperation(
               cluster.getMetadata().getTopic(Topics.TEMPORARY) == null
                   ? Topics.createOperation(Topics.TEMPORARY, cluster.plan.partitionCount())
                   : new AdminOperation.DeleteTopic(Topics.TEMPORARY));
     }
+  }
+
+  private String drawTopic() {
+    return context.drawEvent(0.3) ? Topics.TEMPORARY : context.drawElement(Topics.PERMANENT);
   }
 
   private @Nullable Class<?> drawMessageType() {

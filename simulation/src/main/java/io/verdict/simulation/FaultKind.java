@@ -38,5 +38,7 @@ enum FaultKind {
   PRODUCER_REPLACEMENT,
   REASSIGNMENT,
   DRAIN,
-  TOPIC_RECREATION
+  TOPIC_RECREATION,
+  /** Turns the compaction of a permanent topic on or off. */
+  CLEANUP_POLICY_CHANGE
 }

@@ -1,7 +1,6 @@
 package io.verdict.simulation;
 
 import io.verdict.testkit.history.Event;
-import java.util.Arrays;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -30,9 +29,10 @@ final class KafkaCheckout {
 
   SimpleRecord[] createRecords(int recordCount) {
     SimpleRecord[] records = new SimpleRecord[recordCount];
-    Arrays.setAll(
-        records, index -> new SimpleRecord(Topics.createValue(id, 0, createdCount + index)));
-    createdCount += recordCount;
+    for (int index = 0; index < recordCount; index++) {
+      byte[] value = Topics.createValue(id, 0, createdCount++);
+      records[index] = new SimpleRecord(Topics.createKey(value), value);
+    }
     return records;
   }
 
@@ -42,6 +42,11 @@ final class KafkaCheckout {
       positionDigest +=
           Event.Answer.hashPosition(acknowledgedCount++, partition.partition(), offset);
     }
+  }
+
+  /** Notes that a broker has stored all records so far, which starts a transaction's timeout. */
+  void recordFlush() {
+    context.recordEvent(new Event.Flush(context.createTimestamp(), id, 0, acknowledgedCount));
   }
 
   void recordCommitCall() {

@@ -6,8 +6,6 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.ReadResult;
-import io.verdict.testkit.history.Event.Delivery;
-import io.verdict.testkit.history.Event.Subscription;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +15,11 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 
 /**
- * Reads every partition through the brokers' read interface, from any replica that believes it
- * leads, so deposed leaders are read too.
+ * Reads topics through the brokers' read interface, from any replica that believes it leads, so
+ * deposed leaders are read too.
  */
 final class SimulatedReader {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
@@ -28,10 +27,16 @@ final class SimulatedReader {
 
   private final RunContext context;
   private final SimulatedCluster cluster;
-  private final int readerId;
+  private final List<String> topics;
+  private final Sink sink;
   private final boolean readsFollowers;
   private final Map<Integer, Cursor> cursorsByGroupId = new TreeMap<>();
-  private final List<Delivery> temporaryDeliveries = new ArrayList<>();
+
+  /** Receives each partition's records in offset order. */
+  @FunctionalInterface
+  interface Sink {
+    void acceptRecord(int topicIndex, int partitionIndex, Record record);
+  }
 
   private static final class Cursor {
     long offset;
@@ -42,18 +47,17 @@ final class SimulatedReader {
 
   /** Starts reading. With {@code readsFollowers}, every replica's segments are a source. */
   SimulatedReader(
-      RunContext context, SimulatedCluster cluster, int readerId, boolean readsFollowers) {
+      RunContext context,
+      SimulatedCluster cluster,
+      List<String> topics,
+      boolean readsFollowers,
+      Sink sink) {
     this.context = context;
     this.cluster = cluster;
-    this.readerId = readerId;
+    this.topics = topics;
+    this.sink = sink;
     this.readsFollowers = readsFollowers;
-    context.recordEvent(new Subscription(context.createTimestamp(), readerId));
     context.scheduleRepeating(POLL_INTERVAL, this::pollPartitions);
-  }
-
-  /** Returns the records of {@link Topics#TEMPORARY}, which are not part of the history. */
-  List<Delivery> getTemporaryDeliveries() {
-    return temporaryDeliveries;
   }
 
   /**
@@ -63,7 +67,7 @@ final class SimulatedReader {
   boolean hasReachedEnd() {
     for (PartitionMetadata metadata : cluster.getMetadata().getPartitions()) {
       String topic = requireNonNull(cluster.getMetadata().getTopic(metadata.topicId())).name();
-      if (!Topics.PERMANENT.contains(topic) && !topic.equals(Topics.TEMPORARY)) {
+      if (!topics.contains(topic)) {
         continue;
       }
       SimulatedNode leader = cluster.findLeader(metadata.groupId());
@@ -82,20 +86,12 @@ final class SimulatedReader {
   }
 
   private void pollPartitions() {
-    for (int topicIndex = 0; topicIndex <= Topics.PERMANENT.size(); topicIndex++) {
-      TopicMetadata topic =
-          cluster
-              .getMetadata()
-              .getTopic(
-                  isTemporary(topicIndex) ? Topics.TEMPORARY : Topics.PERMANENT.get(topicIndex));
+    for (int topicIndex = 0; topicIndex < topics.size(); topicIndex++) {
+      TopicMetadata topic = cluster.getMetadata().getTopic(topics.get(topicIndex));
       for (int index = 0; topic != null && index < topic.groupIds().length; index++) {
         pollPartition(topicIndex, index, topic.groupIds()[index]);
       }
     }
-  }
-
-  private static boolean isTemporary(int topicIndex) {
-    return topicIndex == Topics.PERMANENT.size();
   }
 
   private void pollPartition(int topicIndex, int partitionIndex, int groupId) {
@@ -139,6 +135,13 @@ final class SimulatedReader {
         .execute(() -> partition.getReader().readBatches(cursor.offset, maxBytes, onResult));
   }
 
+  /** A follower that starts from a snapshot gets the compacted records only with later entries. */
+  private boolean isCaughtUp(Partition partition) {
+    SimulatedNode leader = cluster.findLeader(partition.getGroupId());
+    return partition.isLeader()
+        || (leader != null && partition.getReplica().getAppliedIndex() >= requireNonNull(leader.findReplica(partition.getGroupId())).getAppliedIndex());
+  }
+
   /** Returns the next offset to read. */
   private long deliverRecords(
       int topicIndex, int partitionIndex, Partition partition, Cursor cursor, ReadResult result) {
@@ -148,25 +151,13 @@ final class SimulatedReader {
           "read of group %d at offset %d: %s",
           partition.getGroupId(), cursor.offset, result.status());
       // Skipping records of a permanent topic makes the history check report their loss.
-      return result.status() == ReadResult.Status.OFFSET_OUT_OF_RANGE
+      return result.status() == ReadResult.Status.OFFSET_OUT_OF_RANGE && isCaughtUp(partition)
           ? Math.max(cursor.offset, partition.getLogStartOffset())
           : cursor.offset;
     }
     for (ByteBuffer batch : result.batches()) {
       for (var record : MemoryRecords.readableRecords(batch.duplicate()).records()) {
-        Delivery delivery =
-            Topics.parseDelivery(
-                context.createTimestamp(),
-                readerId,
-                topicIndex,
-                partitionIndex,
-                record.offset(),
-                record.value());
-        if (isTemporary(topicIndex)) {
-          temporaryDeliveries.add(delivery);
-        } else {
-          context.recordEvent(delivery);
-        }
+        sink.acceptRecord(topicIndex, partitionIndex, record);
       }
     }
     return result.nextOffset();

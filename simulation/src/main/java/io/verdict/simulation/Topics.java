@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.testkit.history.Event.Delivery;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -16,6 +17,9 @@ final class Topics {
   /** This one has a small retention limit, and is deleted and created again. */
   static final String TEMPORARY = "temporary";
 
+  /** Its keys are replaced and deleted, so {@link CompactionWorkload} checks it. */
+  static final String COMPACTED = "compacted";
+
   private static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private Topics() {}
@@ -26,8 +30,27 @@ final class Topics {
       configs.put("retention.bytes", "4096");
       configs.put("segment.bytes", "1024");
     }
+    if (topic.equals(COMPACTED)) {
+      configs.putAll(createCompactionSettings("compact"));
+    }
     return new AdminOperation.CreateTopic(
         topic, partitionCount, SimulatedCluster.REPLICATION_FACTOR, configs);
+  }
+
+  static Map<String, String> createCompactionSettings(String cleanupPolicy) {
+    return new TreeMap<>(
+        Map.of(
+            "cleanup.policy",
+            cleanupPolicy,
+            "segment.bytes",
+            "1024",
+            "delete.retention.ms",
+            "3000"));
+  }
+
+  /** Returns a key that no other record has, so that compaction must keep the record. */
+  static byte[] createKey(byte[] value) {
+    return Arrays.copyOf(value, HEADER_BYTES);
   }
 
   /** Returns a value that names its record; the padding is a function of the header. */

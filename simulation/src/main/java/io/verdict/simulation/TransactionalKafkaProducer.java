@@ -114,6 +114,7 @@ final class TransactionalKafkaProducer implements SequentialClient.Step {
         (error, response) -> {
           if (error == Errors.NONE) {
             checkout.recordPosition(partition, KafkaRequests.getBaseOffset(response));
+            checkout.recordFlush();
             writeRecords(checkout, remainingCount - 1, onCompletion);
           } else {
             checkResponse(

@@ -84,7 +84,12 @@ final class AnswerChecker {
           begin);
       return;
     }
-    long expiryNanos = begin.timeNanos() + TimeUnit.MILLISECONDS.toNanos(begin.timeoutMillis());
+    // Kafka's begin is local and has no timer, so its timeout runs from the first stored write.
+    long startNanos =
+        begin.api() == Api.KAFKA && !attempt.flushes.isEmpty()
+            ? attempt.flushes.get(0).timeNanos()
+            : begin.timeNanos();
+    long expiryNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(begin.timeoutMillis());
     if (facts.exceedsLimit(expiryNanos, commitCall.timeNanos(), TimeLimits.ABORT_NANOS)) {
       findings.addViolation(
           Violation.EXPIRED_COMMIT, "Committed long after its timeout", begin, commitCall);

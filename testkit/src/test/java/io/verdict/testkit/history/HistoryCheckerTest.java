@@ -287,6 +287,21 @@ class HistoryCheckerTest {
             fixture -> fixture.begin().waitSeconds(21).commit(COMMITTED).deliverAll(),
             Violation.EXPIRED_COMMIT),
         new Scenario(
+            "Kafka commit after first write + timeout + 16 s",
+            fixture ->
+                fixture
+                    .begin(0, Api.KAFKA)
+                    .flush(1)
+                    .waitSeconds(21)
+                    .flush(2)
+                    .commit(COMMITTED)
+                    .deliverAll(),
+            Violation.EXPIRED_COMMIT),
+        new Scenario(
+            "native commit after begin + timeout + 16 s",
+            fixture -> fixture.begin().waitSeconds(21).flush(1).commit(COMMITTED).deliverAll(),
+            Violation.EXPIRED_COMMIT),
+        new Scenario(
             "delivery after timeout + 16 s",
             fixture -> fixture.begin().commit(COMMITTED).waitSeconds(21).deliverAll(),
             Violation.STALLED_READER),
@@ -453,6 +468,15 @@ class HistoryCheckerTest {
               fixture.begin().ask(BEGIN, REFUSED);
               fixture.beginKeyed().commit(REFUSED);
             }),
+        new Scenario(
+            "Kafka transaction whose first write is stored late",
+            fixture ->
+                fixture
+                    .begin(0, Api.KAFKA)
+                    .waitSeconds(21)
+                    .flush(1)
+                    .commit(COMMITTED)
+                    .deliverAll()),
         new Scenario(
             "slow Kafka producer",
             fixture ->

@@ -89,6 +89,11 @@ final class HistoryFixture {
       return new TestAttempt(checkoutId, attempt + 1, 1, api);
     }
 
+    TestAttempt flush(int recordCount) {
+      add(new Event.Flush(advanceTime(), checkoutId, attempt, recordCount));
+      return this;
+    }
+
     TestAttempt callCommit() {
       commitStartNanos = advanceTime();
       add(new CommitCall(commitStartNanos, checkoutId, attempt));
