@@ -206,7 +206,8 @@ final class FaultInjector {
       case DRAIN -> drainBroker(context.drawElement(cluster.brokers), duration);
       case CLEANUP_POLICY_CHANGE ->
           submitOperation(
-              new AdminOperation.ConfigureTopic(drawTopic(),
+              new AdminOperation.ConfigureTopic(
+                  drawTopic(),
                   Topics.createCompactionSettings(
                       context.drawElement(List.of("compact", "compact,delete", "delete"))),
                   List.of()));

@@ -139,7 +139,9 @@ final class SimulatedReader {
   private boolean isCaughtUp(Partition partition) {
     SimulatedNode leader = cluster.findLeader(partition.getGroupId());
     return partition.isLeader()
-        || (leader != null && partition.getReplica().getAppliedIndex() >= requireNonNull(leader.findReplica(partition.getGroupId())).getAppliedIndex());
+        || (leader != null
+            && partition.getReplica().getAppliedIndex()
+                >= requireNonNull(leader.findReplica(partition.getGroupId())).getAppliedIndex());
   }
 
   /** Returns the next offset to read. */

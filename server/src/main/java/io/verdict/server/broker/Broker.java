@@ -47,6 +47,7 @@ public final class Broker {
   private final BrokerContext context;
   private final WriteHandler writeHandler;
   private final TakeoverQueue takeovers;
+  private final DeletionAborts deletionAborts;
   private final Int2ObjectHashMap<Partition> partitions = new Int2ObjectHashMap<>();
   private final List<Consumer<Partition>> listeners = new ArrayList<>();
   private final ArrayDeque<Partition> changedPartitions = new ArrayDeque<>();
@@ -79,6 +80,7 @@ public final class Broker {
             this::queueChange,
             leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);
+    this.deletionAborts = new DeletionAborts(loopContext);
     this.takeovers = new TakeoverQueue(loop, config.maxWaitingBytes());
 
     for (int groupId : host.getStoredGroupIds()) {
@@ -147,6 +149,8 @@ public final class Broker {
     Partition partition = partitions.get(push.groupId());
     if (partition != null) {
       partition.recordOutcome(push.transactionId(), push.committed());
+    } else {
+      deletionAborts.recordOutcome(push.transactionId());
     }
   }
 
@@ -220,13 +224,16 @@ public final class Broker {
   private void reconcilePartition(ClusterMetadata metadata, int groupId) {
     NodeIdentity identity = loopContext.identity();
     PartitionMetadata placement = metadata.getPartition(groupId);
+    Partition partition = partitions.get(groupId);
     if (placement == null) {
       if (groupId < metadata.getNextGroupId()) {
+        if (partition != null) {
+          deletionAborts.abortTransactions(partition);
+        }
         deletePartition(groupId, ErrorCode.UNKNOWN_TOPIC);
       }
       return;
     }
-    Partition partition = partitions.get(groupId);
     if (Arrays.stream(placement.replicaNodeIds())
         .noneMatch(nodeId -> nodeId == identity.nodeId())) {
       // A node is added again only in a later epoch. A replica that has seen one may already be a
