@@ -117,6 +117,7 @@ record ClusterPlan(
         defaults.maxProducers(),
         context.drawElement(List.of(32, defaults.maxOpenTransactions())),
         context.drawElement(List.of(8, defaults.maxPendingWrites())),
-        context.drawElement(List.of(4L * KIB, defaults.maxWaitingBytes())));
+        context.drawElement(List.of(4L * KIB, defaults.maxWaitingBytes())),
+        context.drawEvent(0.3) ? 1 : defaults.minRelayBrokerCount());
   }
 }

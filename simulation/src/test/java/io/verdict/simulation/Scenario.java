@@ -36,8 +36,11 @@ final class Scenario {
   }
 
   static Scenario startCluster(int controllerCount, int brokerCount, int partitionCount) {
-    Scenario scenario =
-        new Scenario(ClusterPlan.createDefault(controllerCount, brokerCount, partitionCount));
+    return startCluster(ClusterPlan.createDefault(controllerCount, brokerCount, partitionCount));
+  }
+
+  static Scenario startCluster(ClusterPlan plan) {
+    Scenario scenario = new Scenario(plan);
     // The topics must not be placed before every broker has registered.
     scenario.simulation.setInterceptor(
         (source, target, message) ->
@@ -46,7 +49,7 @@ final class Scenario {
                 : 0);
     scenario.waitUntil(
         Duration.ofSeconds(20),
-        () -> scenario.cluster.getMetadata().getBrokers().size() == brokerCount);
+        () -> scenario.cluster.getMetadata().getBrokers().size() == plan.brokerCount());
     scenario.simulation.setInterceptor((source, target, message) -> 0);
     scenario.waitUntilReplicated();
     return scenario;

@@ -72,6 +72,14 @@ public sealed interface GatewayMessage extends Message {
   @Tag(9)
   record ClientRequest(ClientIdentity client, byte[] message) implements GatewayMessage, NodeOnly {}
 
+  /** Asks a relay to pass {@code request} to each event loop that leads any of the partitions. */
+  @Tag(30)
+  record RelayRequest(int[] groupIds, ClientRequest request) implements GatewayMessage, NodeOnly {}
+
+  /** Tells a gateway that a relay may have lost its earlier requests to these partitions. */
+  @Tag(31)
+  record RelayRoutesChanged(int[] groupIds) implements GatewayMessage, NodeOnly {}
+
   /** Carries a message for a producer from a leader to the gateway. */
   @Tag(10)
   record ClientResponse(long clientId, byte[] message) implements GatewayMessage, NodeOnly {}

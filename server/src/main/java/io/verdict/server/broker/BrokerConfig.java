@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param maxPendingWrites the limit of unacknowledged writes per partition
  * @param maxWaitingBytes the limit, per event loop, of the writes that wait for a producer check,
  *     of those that wait for a takeover, and of those that wait for deferred transactions
+ * @param minRelayBrokerCount the cluster size from which a gateway sends writes through relays
  */
 public record BrokerConfig(
     int deferralDelayPercent,
@@ -26,7 +27,8 @@ public record BrokerConfig(
     int maxProducers,
     int maxOpenTransactions,
     int maxPendingWrites,
-    long maxWaitingBytes) {
+    long maxWaitingBytes,
+    int minRelayBrokerCount) {
 
   public static final int NO_DEFERRAL = -1;
 
@@ -39,17 +41,20 @@ public record BrokerConfig(
           200_000,
           100_000,
           50_000,
-          32L << 20);
+          32L << 20,
+          129);
 
-  public BrokerConfig withDeferralDelayPercent(int percent) {
+  /** Replaces the values that an operator can set. */
+  public BrokerConfig withSettings(int deferralDelayPercent, int minRelayBrokerCount) {
     return new BrokerConfig(
-        percent,
+        deferralDelayPercent,
         producerRecheckInterval,
         idempotentProducerExpiration,
         retentionCheckInterval,
         maxProducers,
         maxOpenTransactions,
         maxPendingWrites,
-        maxWaitingBytes);
+        maxWaitingBytes,
+        minRelayBrokerCount);
   }
 }

@@ -31,11 +31,9 @@ import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.runtime.MetadataFeed;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -67,21 +65,22 @@ public final class Gateway implements ClusterView.Listener {
   private final EventLoop loop;
   private final ClusterClient cluster;
   private final MetadataFeed feed;
-  private final ForwardingQueues queues;
+  private final RequestRouter router;
   private final Map<Connection, Producer> producers = new LinkedHashMap<>();
   private final Long2ObjectHashMap<Producer> producersByClientId = new Long2ObjectHashMap<>();
   private final IntArrayList reroutedGroupIds = new IntArrayList();
 
-  private Gateway(LoopContext context, ClusterClient cluster) {
+  private Gateway(LoopContext context, ClusterClient cluster, int minRelayBrokerCount) {
     this.cluster = cluster;
     loop = context.loop();
     feed = new MetadataFeed(cluster.getMetadata(), context.authorizer().getPolicy());
-    queues = new ForwardingQueues(loop);
+    router = new RequestRouter(context, minRelayBrokerCount, this::onRouteChange);
   }
 
   /** Makes an event loop a gateway, and a destination of other gateways. */
-  public static void startGateway(LoopContext context, ClusterClient cluster) {
-    Gateway gateway = new Gateway(context, cluster);
+  public static void startGateway(
+      LoopContext context, ClusterClient cluster, int minRelayBrokerCount) {
+    Gateway gateway = new Gateway(context, cluster, minRelayBrokerCount);
     MessageDispatcher dispatcher = context.dispatcher();
     dispatcher.register(AttachProducer.class, gateway::attachProducer);
     dispatcher.register(ProbeGateway.class, gateway::answerProbe);
@@ -96,7 +95,14 @@ public final class Gateway implements ClusterView.Listener {
     cluster.addListener(gateway);
     long intervalNanos = new ClientTiming(cluster.getTiming()).getEvidencePollNanos();
     context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
-    new RemoteClients(dispatcher).registerHandlers();
+    RemoteClients remoteClients = new RemoteClients(dispatcher);
+    remoteClients.registerHandlers();
+    dispatcher.register(
+        ClientClosed.class,
+        (source, closed) -> {
+          remoteClients.removeClient(source, closed);
+          gateway.router.relayClose(source, closed);
+        });
   }
 
   @Override
@@ -134,36 +140,30 @@ public final class Gateway implements ClusterView.Listener {
   }
 
   private void removeConnection(Connection connection, boolean hasMoved) {
-    queues.removeLeader(connection);
+    router.removeConnection(connection);
     Producer producer = producers.remove(connection);
     if (producer != null) {
       producersByClientId.remove(producer.identity.clientId());
       feed.removeSubscriber(connection);
       if (producer.hasForwarded) {
-        queues.sendToAllLeaders(new ClientClosed(producer.identity.clientId(), hasMoved));
+        router.announceClose(new ClientClosed(producer.identity.clientId(), hasMoved));
       }
     }
   }
 
   private void forwardToLeader(Connection connection, Forward request) {
     Producer producer = admitMessage(connection, request.message(), 1);
-    Connection leader = producer == null ? null : getLeaderConnection(request.groupId());
-    if (producer != null && leader != null) {
-      queues.sendRequest(leader, new ClientRequest(producer.identity, request.message()));
+    if (producer != null) {
+      router.sendToLeader(
+          request.groupId(), new ClientRequest(producer.identity, request.message()));
     }
   }
 
   private void forwardToLeaders(Connection connection, ForwardToLeaders request) {
     Producer producer = admitMessage(connection, request.message(), request.groupIds().length);
-    if (producer == null) {
-      return;
-    }
-    Set<Connection> leaders = new HashSet<>();
-    for (int groupId : request.groupIds()) {
-      Connection leader = getLeaderConnection(groupId);
-      if (leader != null && leaders.add(leader)) {
-        queues.sendRequest(leader, new ClientRequest(producer.identity, request.message()));
-      }
+    if (producer != null) {
+      router.sendToLeaders(
+          request.groupIds(), new ClientRequest(producer.identity, request.message()));
     }
   }
 
@@ -186,15 +186,12 @@ public final class Gateway implements ClusterView.Listener {
     return null;
   }
 
-  /** After a null result, {@link #onRouteChange} is called once there is a connection. */
-  private @Nullable Connection getLeaderConnection(int groupId) {
-    return cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-  }
-
   private void relayResponse(ClientResponse response) {
     Producer producer = producersByClientId.get(response.clientId());
     if (producer != null) {
       producer.connection.send(new LeaderResponse(response.message()));
+    } else {
+      router.relayResponse(response);
     }
   }
 

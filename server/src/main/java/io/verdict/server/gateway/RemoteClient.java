@@ -62,10 +62,14 @@ public final class RemoteClient implements Connection {
 
   @Override
   public void send(Message message) {
-    byte[] encoded = MessageCodec.INSTANCE.encode(message);
-    if (encoded.length
+    sendResponse(
+        gateway, new ClientResponse(identity.clientId(), MessageCodec.INSTANCE.encode(message)));
+  }
+
+  static void sendResponse(Connection gateway, ClientResponse response) {
+    if (response.message().length
         <= (gateway.isWritable() ? Gateway.MAX_NESTED_BYTES : MAX_SMALL_RESPONSE_BYTES)) {
-      gateway.send(new ClientResponse(identity.clientId(), encoded));
+      gateway.send(response);
     }
   }
 

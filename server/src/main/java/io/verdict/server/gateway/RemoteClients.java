@@ -24,7 +24,6 @@ final class RemoteClients {
 
   void registerHandlers() {
     dispatcher.register(ClientRequest.class, this::dispatchRequest);
-    dispatcher.register(ClientClosed.class, this::removeClient);
     dispatcher.register(ProbeLeader.class, Connection::send);
     dispatcher.addCloseListener((connection, reason) -> removeGateway(connection));
   }
@@ -48,7 +47,7 @@ final class RemoteClients {
     }
   }
 
-  private void removeClient(Connection gateway, ClientClosed closed) {
+  void removeClient(Connection gateway, ClientClosed closed) {
     Long2ObjectHashMap<RemoteClient> clients = clientsByGateway.get(gateway);
     RemoteClient client = clients == null ? null : clients.remove(closed.clientId());
     if (client != null) {

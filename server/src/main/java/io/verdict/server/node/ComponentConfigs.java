@@ -49,11 +49,10 @@ public record ComponentConfigs(
                 Setting.STATE_LOG_RETENTION_BYTES, MIN_LOG_RETENTION_BYTES, Long.MAX_VALUE)),
         DEFAULT
             .broker()
-            .withDeferralDelayPercent(
+            .withSettings(
                 settings.getInteger(
-                    Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT,
-                    BrokerConfig.NO_DEFERRAL,
-                    100_000)));
+                    Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT, BrokerConfig.NO_DEFERRAL, 100_000),
+                settings.getInteger(Setting.GATEWAY_RELAY_MIN_BROKERS, 1, Integer.MAX_VALUE)));
   }
 
   private static Duration getKeyDuration(Settings settings, Setting setting) {

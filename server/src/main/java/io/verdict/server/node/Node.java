@@ -227,7 +227,7 @@ public final class Node {
             authorizer,
             new LoopMetrics());
     DiscoveryHandler.register(context);
-    Gateway.startGateway(context, cluster);
+    Gateway.startGateway(context, cluster, components.broker().minRelayBrokerCount());
     acceptTunnels(context, cluster);
     LoopQueries loopQueries = new LoopQueries(context, () -> servingLoops.getNow(List.of()));
     new NodeRequests(context, loopQueries, environment.cpuNanos()).registerHandlers();

@@ -73,6 +73,9 @@ public enum Setting {
   TRANSACTION_DEFERRAL_DELAY_PERCENT(
       "100",
       "Scales the age at which a slow native transaction [lets readers pass](architecture.md#slow-transactions). -1 turns that off."),
+  GATEWAY_RELAY_MIN_BROKERS(
+      "129",
+      "The number of brokers from which gateways [merge writes through relays](architecture.md#large-clusters). That saves packets, and adds a hop."),
   FAULT_INJECTION_ENABLE(
       "false", "Lets clients inject faults, including the loss of all data. For tests only."),
   STATE_LOG_RETENTION_BYTES(
