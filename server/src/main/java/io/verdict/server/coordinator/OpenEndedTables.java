@@ -60,7 +60,7 @@ final class OpenEndedTables {
     }
     nextExpiryHorizonMillis = keyHorizonMillis + INTERVAL_MILLIS;
     for (long tableId : listTableIds()) {
-      if (readEndMillis(tableId) <= keyHorizonMillis) {
+      if (readEndMillis(store, timestampPrefix, tableId) <= keyHorizonMillis) {
         store.dropTable(tableId);
       }
     }
@@ -84,7 +84,8 @@ final class OpenEndedTables {
   }
 
   /** A table without a timestamp holds only keys that have expired, or that the log replays. */
-  private long readEndMillis(long tableId) throws IOException {
+  static long readEndMillis(KeyValueStore store, byte[] timestampPrefix, long tableId)
+      throws IOException {
     for (KeyValueStore.Entry entry : store.scanEntries(tableId, timestampPrefix, 1)) {
       if (entry.hasKeyPrefix(timestampPrefix)) {
         return ~ByteBuffer.wrap(entry.key()).getLong(timestampPrefix.length);

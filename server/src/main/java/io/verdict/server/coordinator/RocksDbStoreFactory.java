@@ -20,6 +20,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -51,6 +52,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
    */
   private static final int FILTER_PARTITION_BYTES = 4 << 10;
 
+  /** Compression saves a quarter. A table's newest files are spared, since they are soon merged. */
+  private static final int COMPRESSED_PERCENT = 90;
+
   static {
     loadNativeLibrary();
   }
@@ -60,6 +64,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private final WriteBufferManager writeBuffers;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final RecoveryBlocker recoveryBlocker = new RecoveryBlocker();
+  private final CompressionOptions compression = new CompressionOptions().setLevel(1);
   private final CompactionOptionsUniversal compaction;
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions tableOptions;
@@ -78,6 +83,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     compaction =
         new CompactionOptionsUniversal()
             .setMaxSizeAmplificationPercent(Integer.MAX_VALUE)
+            .setCompressionSizePercent(COMPRESSED_PERCENT)
             .setSizeRatio(25)
             .setMinMergeWidth(4);
     databaseOptions =
@@ -101,7 +107,8 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             .setMaxWriteBufferNumber(4)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setCompressionOptions(compression)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
             .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
@@ -156,6 +163,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     tableOptions.close();
     databaseOptions.close();
     compaction.close();
+    compression.close();
     recoveryBlocker.close();
     filter.close();
     writeBuffers.close();

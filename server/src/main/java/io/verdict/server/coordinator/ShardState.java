@@ -85,7 +85,7 @@ final class ShardState {
     }
     keyRate = new KeyRateMeter(getRunningTimeMillis());
     store.checkComplete(lastEntryIndex);
-    store.setApplied(lastEntryIndex, keyHorizonMillis);
+    store.setApplied(lastEntryIndex, getLogTimeMillis(), keyHorizonMillis);
   }
 
   private ImageV2 decodeSnapshot(byte[] snapshot) {
@@ -141,7 +141,7 @@ final class ShardState {
       applyRecord(index, record, previousLogTimeMillis);
     }
     keyRate.advanceTime(getRunningTimeMillis());
-    store.setApplied(index, keyHorizonMillis);
+    store.setApplied(index, getLogTimeMillis(), keyHorizonMillis);
   }
 
   private void applyRecord(long index, StateRecord record, long previousLogTimeMillis) {

@@ -10,6 +10,7 @@ import io.verdict.server.raft.StateMachine;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +52,14 @@ final class ShardStore implements StateMachine.ExternalState {
   // Set by the workers.
   private volatile long storedBytes;
   private volatile int measuredTableCount;
+  private volatile byte[] savedCopyCursor = {};
+
+  /** Confined to the maintenance worker. */
+  private @Nullable PrefetchedChunk prefetched;
 
   private int pendingQueryCount;
   private long appliedIndex;
+  private long logTimeMillis;
   private long keyHorizonMillis;
   private long logBaseIndex;
 
@@ -70,6 +76,8 @@ final class ShardStore implements StateMachine.ExternalState {
   }
 
   private record OpenStore(KeyValueStore tables, StoreSchema schema) {}
+
+  private record PrefetchedChunk(byte[] cursor, StateMachine.Chunk chunk) {}
 
   private static final class Batch {
     final List<Write> writes = new ArrayList<>();
@@ -102,13 +110,15 @@ final class ShardStore implements StateMachine.ExternalState {
           KeyValueStore tables = stores.openStore(shard);
           openStore =
               new OpenStore(tables, new StoreSchema(tables, config.getMinOpenEndedTableBytes()));
+          savedCopyCursor = getSchema().getCopyCursor();
           measureStoredBytes();
         });
   }
 
   /** Declares that the writes of all entries up to {@code index} are queued. */
-  void setApplied(long index, long keyHorizonMillis) {
+  void setApplied(long index, long logTimeMillis, long keyHorizonMillis) {
     this.appliedIndex = index;
+    this.logTimeMillis = logTimeMillis;
     this.keyHorizonMillis = keyHorizonMillis;
   }
 
@@ -297,14 +307,40 @@ final class ShardStore implements StateMachine.ExternalState {
             maintenanceWorker.submit(
                 () -> {
                   StateMachine.Chunk chunk =
-                      StoreScanner.scanChunk(getTables(), index, cursor, maxBytes);
+                      prefetched != null && Arrays.equals(prefetched.cursor(), cursor)
+                          ? prefetched.chunk()
+                          : StoreScanner.scanChunk(getTables(), index, cursor, maxBytes);
                   loop.execute(() -> callback.accept(chunk));
+                  // The next scan overlaps this chunk's transfer.
+                  byte[] next = chunk.nextCursor();
+                  prefetched =
+                      next == null
+                          ? null
+                          : new PrefetchedChunk(
+                              next, StoreScanner.scanChunk(getTables(), index, next, maxBytes));
                 }));
   }
 
   @Override
   public byte[] getResumeCursor(byte[] cursor, long snapshotIndex) {
-    return StoreScanner.getResumeCursor(cursor, snapshotIndex);
+    return StoreScanner.getResumeCursor(
+        cursor.length > 0 ? cursor : savedCopyCursor,
+        snapshotIndex,
+        new StoreScanner.AppliedEntry(appliedIndex, logTimeMillis));
+  }
+
+  @Override
+  public void saveCursor(byte[] cursor) {
+    submitBatch(); // The copy omits the keys of the applied entries.
+    worker.submit(
+        () -> {
+          if (StoreScanner.countCopiedRanges(cursor)
+              != StoreScanner.countCopiedRanges(savedCopyCursor)) {
+            getSchema().saveCopyCursor(cursor);
+            savedCopyCursor = cursor;
+            measureStoredBytes();
+          }
+        });
   }
 
   /** It runs on the worker that drops expired tables, which must not see a half-imported one. */
@@ -313,10 +349,10 @@ final class ShardStore implements StateMachine.ExternalState {
     worker.submit(
         () -> {
           StoreScanner.ChunkData chunk = StoreScanner.CHUNK_CODEC.decode(data);
-          if (chunk.entries().isEmpty()) {
+          if (chunk.isLast()) {
             getTables().completeImport();
             getSchema().advanceCompleteIndex(chunk.completeIndex());
-          } else {
+          } else if (!chunk.entries().isEmpty()) {
             getTables().importEntries(chunk.tableId(), chunk.entries());
           }
           loop.execute(onWritten);

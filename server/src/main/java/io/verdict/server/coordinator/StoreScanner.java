@@ -18,8 +18,17 @@ final class StoreScanner {
       new VersionedCodec<>(RangeCursor.class, 2);
   private static final List<byte[]> RANGE_STARTS = StoreSchema.listRangeStarts();
 
-  /** Copied records. {@code completeIndex} is 0 in all but the last chunk, which has no entries. */
-  record ChunkData(long tableId, List<KeyValueStore.Entry> entries, long completeIndex) {}
+  /** Copied records. {@code completeIndex} is 0 in all but the last chunk. */
+  record ChunkData(long tableId, List<KeyValueStore.Entry> entries, long completeIndex) {
+    boolean isLast() {
+      return entries.isEmpty() && tableId == StoreSchema.PERMANENT_TABLE_ID;
+    }
+  }
+
+  /** The last entry that a replica has applied. A copy omits the keys that committed until then. */
+  record AppliedEntry(long index, long logTimeMillis) {
+    static final AppliedEntry NONE = new AppliedEntry(0, 0);
+  }
 
   /**
    * The position of a copy.
@@ -28,32 +37,54 @@ final class StoreScanner {
    * @param nextRangeIndex the range after this one; those in between are already copied
    */
   record RangeCursor(
-      long startIndex, int rangeIndex, int nextRangeIndex, long tableId, byte[] firstKey) {}
+      AppliedEntry target,
+      long startIndex,
+      int rangeIndex,
+      int nextRangeIndex,
+      long tableId,
+      byte[] firstKey) {
+    static RangeCursor createInitial(AppliedEntry target) {
+      return new RangeCursor(target, Long.MAX_VALUE, 0, 1, 0, RANGE_STARTS.get(0));
+    }
+
+    RangeCursor moveToRange(int index, int nextIndex) {
+      return new RangeCursor(target, startIndex, index, nextIndex, 0, RANGE_STARTS.get(index));
+    }
+
+    boolean isInRange(KeyValueStore.Entry entry) {
+      return rangeIndex + 1 == RANGE_STARTS.size()
+          || Arrays.compareUnsigned(entry.key(), RANGE_STARTS.get(rangeIndex + 1)) < 0;
+    }
+
+    int getResumedRangeIndex() {
+      return rangeIndex == 0 ? nextRangeIndex : rangeIndex;
+    }
+  }
 
   private StoreScanner() {}
 
   /** See {@link StateMachine.ExternalState#getResumeCursor}. */
-  static byte[] getResumeCursor(byte[] encodedCursor, long snapshotIndex) {
-    if (!isRangeCursor(encodedCursor)) {
-      return new byte[0];
-    }
-    RangeCursor cursor = CURSOR_CODEC.decode(encodedCursor);
+  static byte[] getResumeCursor(byte[] encodedCursor, long snapshotIndex, AppliedEntry target) {
+    RangeCursor cursor = decodeCursor(encodedCursor, target);
     if (cursor.startIndex < snapshotIndex) {
-      return new byte[0]; // The copied ranges lack records that the log will not replay.
+      // The copied ranges lack records that the log will not replay.
+      cursor = RangeCursor.createInitial(target);
     }
     // The first range holds the timestamps of the source's own tables, so it is always copied.
-    int resumedIndex = cursor.rangeIndex == 0 ? cursor.nextRangeIndex : cursor.rangeIndex;
-    return CURSOR_CODEC.encode(createCursor(cursor.startIndex, 0, resumedIndex));
+    return CURSOR_CODEC.encode(cursor.moveToRange(0, cursor.getResumedRangeIndex()));
+  }
+
+  /** Returns how many ranges of keys a copy that resumes from a cursor would skip. */
+  static int countCopiedRanges(byte[] encodedCursor) {
+    return decodeCursor(encodedCursor, AppliedEntry.NONE).getResumedRangeIndex() - 1;
   }
 
   /** Reads the chunk at a cursor from {@code store}, which holds all up to {@code appliedIndex}. */
   static StateMachine.Chunk scanChunk(
       KeyValueStore store, long appliedIndex, byte[] encodedCursor, int maxBytes)
       throws IOException {
-    RangeCursor cursor =
-        isRangeCursor(encodedCursor)
-            ? CURSOR_CODEC.decode(encodedCursor)
-            : createCursor(appliedIndex, 0, 1);
+    RangeCursor cursor = decodeCursor(encodedCursor, AppliedEntry.NONE);
+    AppliedEntry target = cursor.target;
     long startIndex = Math.min(cursor.startIndex, appliedIndex);
     while (true) {
       for (long tableId : store.getTableIds()) {
@@ -63,46 +94,42 @@ final class StoreScanner {
           byte[] nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);
           RangeCursor next =
               new RangeCursor(
-                  startIndex, cursor.rangeIndex, cursor.nextRangeIndex, tableId, nextKey);
-          return new StateMachine.Chunk(
-              CHUNK_CODEC.encode(new ChunkData(tableId, entries, 0)), CURSOR_CODEC.encode(next));
+                  target, startIndex, cursor.rangeIndex, cursor.nextRangeIndex, tableId, nextKey);
+          ChunkData data =
+              new ChunkData(
+                  tableId, StoreSchema.omitKeysThrough(target.index, tableId, entries), 0);
+          return new StateMachine.Chunk(CHUNK_CODEC.encode(data), CURSOR_CODEC.encode(next));
         }
       }
       if (cursor.nextRangeIndex == RANGE_STARTS.size()) {
         ChunkData last = new ChunkData(StoreSchema.PERMANENT_TABLE_ID, List.of(), startIndex);
         return new StateMachine.Chunk(CHUNK_CODEC.encode(last), null);
       }
-      cursor = createCursor(startIndex, cursor.nextRangeIndex, cursor.nextRangeIndex + 1);
+      cursor = cursor.moveToRange(cursor.nextRangeIndex, cursor.nextRangeIndex + 1);
     }
   }
 
   private static List<KeyValueStore.Entry> scanTable(
       KeyValueStore store, long tableId, RangeCursor cursor, int maxBytes) throws IOException {
-    if (tableId < cursor.tableId) {
+    if (tableId < cursor.tableId
+        || StoreSchema.hasTableEnded(store, tableId, cursor.target.logTimeMillis)) {
       return List.of();
     }
     byte[] firstKey =
         tableId == cursor.tableId ? cursor.firstKey : RANGE_STARTS.get(cursor.rangeIndex);
     List<KeyValueStore.Entry> first = store.scanEntries(tableId, firstKey, 1);
-    if (first.isEmpty() || !isBeforeEnd(first.get(0), cursor.rangeIndex)) {
+    if (first.isEmpty() || !cursor.isInRange(first.get(0))) {
       return List.of();
     }
     return store.scanEntries(tableId, firstKey, maxBytes).stream()
-        .takeWhile(entry -> isBeforeEnd(entry, cursor.rangeIndex))
+        .takeWhile(cursor::isInRange)
         .toList();
   }
 
-  private static boolean isBeforeEnd(KeyValueStore.Entry entry, int rangeIndex) {
-    return rangeIndex + 1 == RANGE_STARTS.size()
-        || Arrays.compareUnsigned(entry.key(), RANGE_STARTS.get(rangeIndex + 1)) < 0;
-  }
-
-  private static RangeCursor createCursor(long startIndex, int rangeIndex, int nextRangeIndex) {
-    return new RangeCursor(startIndex, rangeIndex, nextRangeIndex, 0, RANGE_STARTS.get(rangeIndex));
-  }
-
   /** An empty cursor is the start, and so is one from an earlier release. */
-  private static boolean isRangeCursor(byte[] encodedCursor) {
-    return encodedCursor.length > 0 && CURSOR_CODEC.canDecode(encodedCursor);
+  private static RangeCursor decodeCursor(byte[] encodedCursor, AppliedEntry target) {
+    return encodedCursor.length > 0 && CURSOR_CODEC.canDecode(encodedCursor)
+        ? CURSOR_CODEC.decode(encodedCursor)
+        : RangeCursor.createInitial(target);
   }
 }

@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The layout of a shard's records in its {@link KeyValueStore}. It is confined to a worker.
  *
- * <p>Except for the complete index, a record never changes once written, so replaying entries and
- * merging another replica's records are safe in any order. A committed key is in the table of its
- * generation, whose id is the log time at which the generation ends, or without a retention in one
- * of the {@link OpenEndedTables}. A {@link LogIndexBlock} is in a table whose id is the negated log
- * index at which it ends; such tables are not copied, since replaying the log restores them. All
- * else is permanent.
+ * <p>Except for the complete index and the copy cursor, a record never changes once written, so
+ * replaying entries and merging another replica's records are safe in any order. A committed key is
+ * in the table of its generation, whose id is the log time at which the generation ends, or without
+ * a retention in one of the {@link OpenEndedTables}. A {@link LogIndexBlock} is in a table whose id
+ * is the negated log index at which it ends; such tables are not copied, since replaying the log
+ * restores them. All else is permanent.
  */
 final class StoreSchema {
   static final long PERMANENT_TABLE_ID = Long.MAX_VALUE;
@@ -46,6 +46,10 @@ final class StoreSchema {
   private static final byte NAMED_EPOCH = 5;
   private static final byte TRANSACTIONAL_ID = 6;
   private static final byte LOG_INDEX_BLOCK = 7;
+
+  private static final byte[] COPY_CURSOR_KEY = {COMPLETE_INDEX, 1};
+  private static final byte[] ZERO_DIGEST_KEY =
+      Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
 
   private static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
   private static final VersionedCodec<OutcomePage.Image> PAGE_CODEC =
@@ -72,8 +76,7 @@ final class StoreSchema {
 
   StoreSchema(KeyValueStore store, long minOpenEndedTableBytes) {
     this.store = store;
-    byte[] zeroDigestKey = Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
-    this.openEndedTables = new OpenEndedTables(store, zeroDigestKey, minOpenEndedTableBytes);
+    this.openEndedTables = new OpenEndedTables(store, ZERO_DIGEST_KEY, minOpenEndedTableBytes);
   }
 
   void putOpenEndedKey(String key, KeyRecord record, long logTimeMillis) throws IOException {
@@ -292,13 +295,50 @@ final class StoreSchema {
     }
   }
 
+  /** Returns the last saved position of a copy into this store, or an empty array. */
+  byte[] getCopyCursor() throws IOException {
+    return Objects.requireNonNullElse(getPermanentValue(COPY_CURSOR_KEY), new byte[0]);
+  }
+
+  /** Saves {@code cursor} durably, after the records that precede it. */
+  void saveCopyCursor(byte[] cursor) throws IOException {
+    store.completeImport();
+    store.flushWrites();
+    store.putEntries(PERMANENT_TABLE_ID, List.of(new KeyValueStore.Entry(COPY_CURSOR_KEY, cursor)));
+    store.flushWrites();
+  }
+
+  /** Returns whether a table holds only keys that committed before {@code logTimeMillis}. */
+  static boolean hasTableEnded(KeyValueStore store, long tableId, long logTimeMillis)
+      throws IOException {
+    if (logTimeMillis == 0 || !OpenEndedTables.isOpenEnded(tableId)) {
+      return tableId <= logTimeMillis;
+    }
+    long endMillis = OpenEndedTables.readEndMillis(store, ZERO_DIGEST_KEY, tableId);
+    return endMillis > 0 && endMillis <= logTimeMillis;
+  }
+
+  /** Returns a table's {@code entries} without the keys that committed up to {@code logIndex}. */
+  static List<KeyValueStore.Entry> omitKeysThrough(
+      long logIndex, long tableId, List<KeyValueStore.Entry> entries) {
+    // A retained key was written later than the index that it names. A timestamp has no value.
+    return logIndex == 0 || tableId == PERMANENT_TABLE_ID
+        ? entries
+        : entries.stream()
+            .filter(
+                entry ->
+                    entry.value().length == 0
+                        || KEY_CODEC.decode(entry.value()).logIndex() > logIndex)
+            .toList();
+  }
+
   /**
    * Returns the first keys of the ranges in which records are copied to other replicas, which
-   * excludes the complete index. The first range holds only the timestamps of {@link
-   * OpenEndedTables}.
+   * excludes the complete index and the copy cursor. The first range holds only the timestamps of
+   * {@link OpenEndedTables}.
    */
   static List<byte[]> listRangeStarts() {
-    byte[] lowestDigestKey = Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
+    byte[] lowestDigestKey = ZERO_DIGEST_KEY.clone();
     lowestDigestKey[DIGEST_BYTES] = 1;
     List<byte[]> starts = new ArrayList<>(List.of(new byte[] {IDEMPOTENCY_KEY}, lowestDigestKey));
     for (int firstByte = 0x10; firstByte <= 0xF0; firstByte += 0x10) {

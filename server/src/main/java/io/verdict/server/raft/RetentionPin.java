@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.log.GroupIds;
@@ -15,11 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class RetentionPin implements LogReader {
   private static final long DURATION_NANOS = SECONDS.toNanos(5);
 
+  private static final long MAX_COPY_PIN_NANOS = MINUTES.toNanos(30);
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final LogReader storage;
   private boolean pinned;
   private long expiryNanos;
+  private long pinStartNanos;
   private long postponedDeletionIndex = -1;
 
   RetentionPin(RaftHost host, RaftReplica replica, LogReader storage) {
@@ -28,12 +32,21 @@ final class RetentionPin implements LogReader {
     this.storage = storage;
     // A download that is in progress has not yet renewed its pin on this process.
     pinned = !GroupIds.isPartition(replica.getGroupId()) && storage.getBaseIndex() > 0;
-    expiryNanos = host.getNowNanos() + DURATION_NANOS;
+    pinStartNanos = host.getNowNanos();
+    expiryNanos = pinStartNanos + DURATION_NANOS;
   }
 
   void renewPin() {
-    pinned = true;
-    expiryNanos = host.getNowNanos() + DURATION_NANOS;
+    long nowNanos = host.getNowNanos();
+    if (!pinned) {
+      pinned = true;
+      pinStartNanos = nowNanos;
+    }
+    expiryNanos = nowNanos + DURATION_NANOS;
+    if (replica.getReplicaLog().getStateMachine().getExternalState() != null) {
+      // The copying node may restart. Its progress is kept for as long as it took to make.
+      expiryNanos += Math.min(nowNanos - pinStartNanos, MAX_COPY_PIN_NANOS);
+    }
     host.schedulePoll(replica);
   }
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Pulls another replica's oldest snapshot and its external state, one chunk at a time. Both hold
  * only committed data, so the download is independent of terms and survives leader changes. If its
- * source fails, the copy of the external state resumes from the next one.
+ * source fails or this node restarts, the copy of the external state resumes.
  */
 final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
@@ -135,6 +135,9 @@ final class SnapshotDownload {
     latestChunk = chunk;
     pendingWriteCount++;
     requireNonNull(externalState).writeChunk(chunk.data(), this::onChunkWritten);
+    if (!chunk.last()) {
+      externalState.saveCursor(cursor);
+    }
     continueAfter(chunk);
   }
 

@@ -82,8 +82,8 @@ public interface StateMachine {
 
     /**
      * Returns the cursor at which a copy that has reached {@code cursor} continues from any
-     * replica, to accompany the snapshot at {@code snapshotIndex}. It is empty if the copy must
-     * start again.
+     * replica, to accompany the snapshot at {@code snapshotIndex}. An empty {@code cursor} stands
+     * for the saved one. The result is a start if the copy cannot continue.
      */
     default byte[] getResumeCursor(byte[] cursor, long snapshotIndex) {
       return new byte[0];
@@ -91,6 +91,11 @@ public interface StateMachine {
 
     /** Merges another replica's chunk. Chunks complete in order. */
     void writeChunk(byte[] data, Runnable onWritten);
+
+    /**
+     * Declares that the written chunks end at {@code cursor}, from which a later run may resume.
+     */
+    default void saveCursor(byte[] cursor) {}
 
     /** Returns whether so many writes are waiting that a follower must refuse new entries. */
     default boolean isBacklogged() {

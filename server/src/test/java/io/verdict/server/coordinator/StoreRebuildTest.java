@@ -74,6 +74,36 @@ class StoreRebuildTest extends CoordinatorFixture {
     assertThat(entryCount).isGreaterThan(keys.size());
   }
 
+  @Test
+  void copyResumesAfterTheTargetLosesPower() throws IOException {
+    simulator.runUntil(() -> copiedEntryCount > KEY_COUNT * 0.8, SimulatedControllers.TIMEOUT);
+    isSourceBlocked = true;
+    commitKeys(KEY_COUNT);
+    target.process.losePower();
+    simulator.runFor(Duration.ofSeconds(20));
+    copiedEntryCount = 0;
+    isSourceBlocked = false;
+    target.startNode();
+    simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(finishCopy()).isLessThan(keys.size() / 2);
+    assertTargetHasAllKeys();
+  }
+
+  @Test
+  void replicaThatIsBehindTheLogCopiesOnlyTheKeysThatItLacks() throws IOException {
+    simulator.runFor(Duration.ofSeconds(30));
+    finishCopy();
+    target.process.kill();
+    commitKeys(KEY_COUNT);
+    copiedEntryCount = 0;
+    target.startNode();
+    simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(finishCopy()).isBetween(KEY_COUNT, KEY_COUNT * 11 / 10);
+    assertTargetHasAllKeys();
+  }
+
   /** Copies most keys, commits more than a log retains by itself, and restarts the source. */
   private void interruptCopy() {
     simulator.runUntil(() -> copiedEntryCount > KEY_COUNT * 0.8, SimulatedControllers.TIMEOUT);

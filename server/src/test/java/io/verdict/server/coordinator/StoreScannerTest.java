@@ -30,8 +30,9 @@ class StoreScannerTest {
     for (int count = 0; count < firstSourceChunkCount; count++) {
       cursor = copyChunk(firstSource, target, cursor);
     }
-    cursor = StoreScanner.getResumeCursor(cursor, 1);
-    assertThat(cursor).isNotEmpty();
+    int copiedRangeCount = StoreScanner.countCopiedRanges(cursor);
+    cursor = StoreScanner.getResumeCursor(cursor, 1, StoreScanner.AppliedEntry.NONE);
+    assertThat(StoreScanner.countCopiedRanges(cursor)).isEqualTo(copiedRangeCount);
     while (cursor != null) {
       cursor = copyChunk(secondSource, target, cursor);
     }
@@ -41,6 +42,25 @@ class StoreScannerTest {
     // With only the first source's timestamps, this would drop the second source's recent keys.
     schema.completeWrites(500 * MILLIS_PER_KEY, 0);
     assertThat(schema.getKeys(KEYS.subList(500, KEYS.size()))).doesNotContainNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 9, 10, 11, 500, 999})
+  void copyOmitsExactlyTheKeysThatTheTargetHasApplied(int appliedKeyCount) throws IOException {
+    KeyValueStore source = createSource(1_000);
+    KeyValueStore target = createStore();
+    var applied =
+        new StoreScanner.AppliedEntry(appliedKeyCount, (appliedKeyCount - 1) * MILLIS_PER_KEY);
+    byte[] cursor = StoreScanner.getResumeCursor(new byte[0], 1, applied);
+    while (cursor != null) {
+      cursor = copyChunk(source, target, cursor);
+    }
+
+    StoreSchema schema = new StoreSchema(target, Long.MAX_VALUE);
+    // The copied keys' timestamps must keep their tables from expiring.
+    schema.completeWrites(appliedKeyCount * MILLIS_PER_KEY, 0);
+    assertThat(schema.getKeys(KEYS.subList(0, appliedKeyCount))).containsOnlyNulls();
+    assertThat(schema.getKeys(KEYS.subList(appliedKeyCount, KEYS.size()))).doesNotContainNull();
   }
 
   private static byte[] copyChunk(KeyValueStore source, KeyValueStore target, byte[] cursor)
@@ -55,7 +75,8 @@ class StoreScannerTest {
     KeyValueStore store = createStore();
     StoreSchema schema = new StoreSchema(store, minTableBytes);
     for (int index = 0; index < KEYS.size(); index++) {
-      schema.putOpenEndedKey(KEYS.get(index), new KeyRecord.Closed(0, 1), index * MILLIS_PER_KEY);
+      schema.putOpenEndedKey(
+          KEYS.get(index), new KeyRecord.Closed(0, index + 1), index * MILLIS_PER_KEY);
       schema.completeWrites(0, 0);
       store.flushWrites();
     }
