@@ -4,6 +4,7 @@ import io.verdict.bench.CheckoutRequest.Checkout;
 import io.verdict.testkit.history.Event.Arrival;
 import io.verdict.testkit.history.Event.Intent;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,8 @@ final class LoadGenerator {
 
   private static final long MAX_DUPLICATE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long ZOMBIE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_CONCURRENT_OPENS = 16;
 
   private final LoadContext context;
   private final Workload workload;
@@ -56,9 +59,22 @@ final class LoadGenerator {
     peakRate = workload.rate().getPeakRate();
   }
 
+  /**
+   * Opens a few producers at a time. Each decodes the whole metadata, and hundreds of those on one
+   * event loop would delay each other's handshakes beyond their timeouts.
+   */
   CompletableFuture<Void> openProducers() {
+    Iterator<ProducerSlot> remaining = slots.iterator();
     return CompletableFuture.allOf(
-        slots.stream().map(ProducerSlot::openProducer).toArray(CompletableFuture[]::new));
+        IntStream.range(0, MAX_CONCURRENT_OPENS)
+            .mapToObj(unused -> openInSequence(remaining))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private static CompletableFuture<Void> openInSequence(Iterator<ProducerSlot> remaining) {
+    return remaining.hasNext()
+        ? remaining.next().openProducer().thenCompose(unused -> openInSequence(remaining))
+        : CompletableFuture.allOf();
   }
 
   void startLoad(long timeNanos) {

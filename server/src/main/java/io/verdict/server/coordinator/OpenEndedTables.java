@@ -20,7 +20,7 @@ import java.util.List;
  */
 final class OpenEndedTables {
   /** Above every log time, so that no release mistakes such a table for an expired generation. */
-  private static final long FIRST_TABLE_ID = 1L << 62;
+  static final long FIRST_TABLE_ID = 1L << 62;
 
   private static final long INTERVAL_MILLIS = 10_000;
 

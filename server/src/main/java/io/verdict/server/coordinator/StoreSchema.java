@@ -51,7 +51,7 @@ final class StoreSchema {
   private static final byte[] ZERO_DIGEST_KEY =
       Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
 
-  private static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
+  static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
   private static final VersionedCodec<OutcomePage.Image> PAGE_CODEC =
       new VersionedCodec<>(OutcomePage.Image.class, 1);
   private static final VersionedCodec<LogIndexBlock.Image> BLOCK_CODEC =
@@ -84,8 +84,7 @@ final class StoreSchema {
   }
 
   void putKey(long tableId, String key, KeyRecord record) {
-    bufferWrite(
-        tableId, createDigestKey(IDEMPOTENCY_KEY, key, 0).array(), KEY_CODEC.encode(record));
+    bufferWrite(tableId, encodeKey(key), KEY_CODEC.encode(record));
   }
 
   void putPage(long producerId, int epoch, OutcomePage.Image page) {
@@ -159,7 +158,7 @@ final class StoreSchema {
     }
     List<byte[]> storeKeys = new ArrayList<>(keys.size());
     for (String key : keys) {
-      storeKeys.add(createDigestKey(IDEMPOTENCY_KEY, key, 0).array());
+      storeKeys.add(encodeKey(key));
     }
     for (long tableId : store.getTableIds()) {
       if (holdsLogIndexes(tableId)) {
@@ -355,6 +354,10 @@ final class StoreSchema {
 
   private byte @Nullable [] getPermanentValue(byte[] key) throws IOException {
     return store.getValues(PERMANENT_TABLE_ID, List.of(key)).get(0);
+  }
+
+  static byte[] encodeKey(String idempotencyKey) {
+    return createDigestKey(IDEMPOTENCY_KEY, idempotencyKey, 0).array();
   }
 
   private static byte[] createRangeKey(byte type, long producerId, int epoch, long number) {
