@@ -57,8 +57,13 @@ final class DuplicateWrites {
         && original.getSequence() == sequence
         && RecordBatches.haveSameRecords(original.getBatch(), ByteBuffer.wrap(request.batch()))) {
       request.callback().onComplete(ErrorCode.NONE, original.getBaseOffset());
+    } else if (!isComplete) {
+      request.refuse(ErrorCode.OVERLOADED);
+    } else if (original == null && request.kind().isTransactional()) {
+      // A transaction's batches are deleted only after its marker.
+      request.refuse(ErrorCode.WRITE_REJECTED);
     } else {
-      request.refuse(isComplete ? ErrorCode.OUT_OF_ORDER_WRITE : ErrorCode.OVERLOADED);
+      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
     }
   }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Disk;
 import io.verdict.server.broker.CompactionFixture.Result;
 import io.verdict.server.broker.PartitionReader.TimestampOffset;
@@ -18,6 +20,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
@@ -156,6 +159,30 @@ class CompactionTest {
     assertThat(appendIdempotent(5, "a=other").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
     assertThat(appendIdempotent(0, "a=0").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
     assertThat(topic.readRecords()).containsOnlyKeys(1L, 3L, 5L, 7L, 9L, 11L, 13L);
+  }
+
+  @Test
+  void retriedBatchOfACompactedTransactionLearnsThatItHasEnded() {
+    TransactionId id = new TransactionId(7, 0, 0, 0);
+    byte[] batch =
+        BrokerFixture.toBytes(
+            MemoryRecords.withTransactionalRecords(
+                Compression.NONE, 7, (short) 0, 0, CompactionFixture.createRecords(1, "a=1")));
+    WriteHandler handler = cluster.getLeaderNode().getBroker().getWriteHandler();
+    Consumer<Consumer<ErrorCode>> append =
+        callback ->
+            handler.appendKafkaTransactionalBatch(
+                BrokerFixture.GROUP_ID,
+                id,
+                1_000,
+                Peer.ANONYMOUS,
+                batch.clone(),
+                (error, offset) -> callback.accept(error));
+    assertThat(cluster.callLeader(append)).isEqualTo(ErrorCode.NONE);
+
+    topic.runCompaction();
+
+    assertThat(cluster.callLeader(append)).isEqualTo(ErrorCode.WRITE_REJECTED);
   }
 
   @Test
