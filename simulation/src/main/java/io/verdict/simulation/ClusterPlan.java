@@ -114,6 +114,7 @@ record ClusterPlan(
         context.drawDuration(1_000, 60_000),
         defaults.idempotentProducerExpiration(),
         context.drawDuration(500, 5_000),
+        context.drawElement(List.of(KIB, 8 * KIB, defaults.chunkBytes())),
         defaults.maxProducers(),
         context.drawElement(List.of(32, defaults.maxOpenTransactions())),
         context.drawElement(List.of(8, defaults.maxPendingWrites())),

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
  *     Kafka producer is kept, unless the partition has many; see {@link IdempotentExpiration}
  * @param retentionCheckInterval how often retention is applied to each replica
+ * @param chunkBytes the size to which compaction fills a log entry with surviving records
  * @param maxProducers the limit of producers per partition, and of producer epochs per event loop
  * @param maxOpenTransactions the limit of transactions without a marker, per partition
  * @param maxPendingWrites the limit of unacknowledged writes per partition
@@ -24,6 +25,7 @@ public record BrokerConfig(
     Duration producerRecheckInterval,
     Duration idempotentProducerExpiration,
     Duration retentionCheckInterval,
+    int chunkBytes,
     int maxProducers,
     int maxOpenTransactions,
     int maxPendingWrites,
@@ -38,6 +40,7 @@ public record BrokerConfig(
           Duration.ofMinutes(5),
           Duration.ofDays(1),
           Duration.ofSeconds(5),
+          256 << 10,
           200_000,
           100_000,
           50_000,
@@ -51,6 +54,7 @@ public record BrokerConfig(
         producerRecheckInterval,
         idempotentProducerExpiration,
         retentionCheckInterval,
+        chunkBytes,
         maxProducers,
         maxOpenTransactions,
         maxPendingWrites,

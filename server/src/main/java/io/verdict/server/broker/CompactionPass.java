@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  * commit in offset order, so no compacted tombstone has an earlier record of its key.
  */
 final class CompactionPass {
-  private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_BATCH_OVERHEAD_BYTES = 80;
 
   private final Partition partition;
   private final PartitionCleaner cleaner;
   private final CompactionQueue queue;
+  private final int chunkBytes;
   private final TopicConfig config;
   private final Consumer<ErrorCode> callback;
   private final CompactionFilter filter;
@@ -50,13 +50,14 @@ final class CompactionPass {
   CompactionPass(
       Partition partition,
       PartitionCleaner cleaner,
-      CompactionQueue queue,
+      BrokerContext context,
       TopicConfig config,
       List<DirtySegment> segments,
       Consumer<ErrorCode> callback) {
     this.partition = partition;
     this.cleaner = cleaner;
-    this.queue = queue;
+    this.queue = context.compactions();
+    this.chunkBytes = context.config().chunkBytes();
     this.config = config;
     this.callback = callback;
     PartitionState state = partition.getState();
@@ -90,7 +91,7 @@ final class CompactionPass {
 
   private void copySurvivors() {
     long timeMillis = cleaner.getTimeMillis();
-    if (readOffset < endOffset && survivorBytes < CHUNK_BYTES) {
+    if (readOffset < endOffset && survivorBytes < chunkBytes) {
       visitNextPage(batch -> filterBatch(batch, timeMillis), this::copySurvivors);
     } else if (expiredOffset > chunkStartOffset) {
       chunkStartOffset = expiredOffset;
@@ -120,7 +121,7 @@ final class CompactionPass {
     List<CompactedBatch> batches = new ArrayList<>();
     long sizeBytes = 0;
     while (!survivors.isEmpty()
-        && (batches.isEmpty() || sizeBytes + getMaxSize(survivors.element()) <= CHUNK_BYTES)) {
+        && (batches.isEmpty() || sizeBytes + getMaxSize(survivors.element()) <= chunkBytes)) {
       sizeBytes += getMaxSize(survivors.element());
       batches.add(survivors.remove());
     }
@@ -185,7 +186,7 @@ final class CompactionPass {
     } else if (readOffset < dirtyOffset) {
       reader.compactedReader.readPage(readOffset, onRead);
     } else {
-      reader.readBatches(readOffset, CHUNK_BYTES, result -> onRead.accept(convertResult(result)));
+      reader.readBatches(readOffset, chunkBytes, result -> onRead.accept(convertResult(result)));
     }
   }
 

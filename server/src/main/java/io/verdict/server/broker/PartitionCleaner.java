@@ -209,8 +209,7 @@ public final class PartitionCleaner {
                       ? List.of()
                       : selectCleanable(config, listDirtySegments(segments, heads));
               if (isCurrent(config) && isPassDue(config, cleanable)) {
-                new CompactionPass(
-                        partition, this, context.compactions(), config, cleanable, callback)
+                new CompactionPass(partition, this, context, config, cleanable, callback)
                     .indexKeys();
               } else {
                 callback.accept(ErrorCode.NONE);
