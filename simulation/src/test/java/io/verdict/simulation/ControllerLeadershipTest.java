@@ -93,6 +93,50 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void backlogThatSilencesEverySuccessorCausesTwoElections() {
+    shardLeader.killProcess();
+    long pausedTerm = 1;
+
+    for (int step = 0; step < 400; step++) {
+      scenario.runFor(Duration.ofMillis(20));
+      SimulatedNode leader = scenario.cluster.findLeader(1);
+      if (leader != null && leader.findReplica(1).getTerm() > pausedTerm) {
+        pausedTerm = leader.findReplica(1).getTerm();
+        leader.getProcess().pauseFor(Duration.ofMillis(1_200));
+      }
+    }
+
+    assertThat(pausedTerm).isEqualTo(3);
+  }
+
+  @Test
+  void restartedControllerIsNotTheFirstSuccessor() {
+    SimulatedNode firstSuccessor = scenario.cluster.nodes.get(2);
+    firstSuccessor.killProcess();
+    firstSuccessor.startProcess();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    shardLeader.killProcess();
+    scenario.runFor(Duration.ofMillis(100));
+
+    assertThat(getLeaderIds()).containsExactly(0, 0, 3, 3);
+  }
+
+  @Test
+  void stallOfAllDisksMovesNothingAndDoesNotDelayTheNextElection() {
+    for (SimulatedNode node : scenario.cluster.controllers) {
+      node.disk.stallOperation(DiskOperation.SYNC, Duration.ofSeconds(2));
+    }
+    load.measureLatencies(Duration.ofSeconds(2));
+    assertThat(getLeaderIds()).containsExactly(0, 1, 2, 3);
+
+    scenario.deposeLeaders();
+    scenario.runFor(Duration.ofMillis(100));
+
+    assertThat(scenario.getElectionCount()).isEqualTo(8);
+  }
+
+  @Test
   void commitsResumeWhenAMajorityReturns() {
     scenario.cluster.nodes.subList(1, 4).forEach(node -> node.getProcess().pause());
     scenario.runFor(Duration.ofSeconds(8));

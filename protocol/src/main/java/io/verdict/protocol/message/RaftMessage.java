@@ -174,14 +174,16 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    * Tells the other replicas of an elected group what the sender measures.
    *
    * @param lossPerMille the share of its packets that are retransmissions
-   * @param stall what has stalled on the sender, or null
+   * @param stall what has stalled on the sender, or null; not demoted before its timeout
+   * @param isCold whether the sender has just restarted, so a leader's code is not compiled
    */
   @Tag(20)
   record HealthReport(
       int groupId,
       Map<Integer, Long> roundTripNanosByNodeId,
       int lossPerMille,
-      @Nullable Impairment stall)
+      @Nullable Impairment stall,
+      boolean isCold)
       implements RaftMessage, GroupMessage {
     /** A report is valid in any term, and starts none. */
     @Override

@@ -10,6 +10,7 @@ import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.timing.ElectionTiming;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +58,7 @@ final class Election implements LeaderSelection {
   private long scheduledCampaignNanos = -1;
   private long leaderLeaseEndNanos;
   private long abstentionEndNanos;
-  private long graceEndNanos;
+
   private int postponementCount;
 
   /** Lengthens the timeout while syncs are too slow for an election to complete within it. */
@@ -98,15 +99,18 @@ final class Election implements LeaderSelection {
     return log.getMembership().getRank(nodeId, replica.getGroupId());
   }
 
-  /** Candidates start in the order of their ranks, without gaps for nodes that cannot succeed. */
+  /** Candidates start in the successors' order, without gaps for nodes that cannot succeed. */
   private void updateStagger() {
-    int ownRank = getRank(host.getNodeId());
-    staggerNanos = isImpaired(host.getNodeId()) ? 2 * timing.getPostponementNanos() : 0;
-    for (Member voter : log.getMembership().voters()) {
-      int nodeId = voter.nodeId();
-      if (getRank(nodeId) < ownRank && nodeId != replica.getLeaderId() && !isImpaired(nodeId)) {
-        staggerNanos += timing.getStaggerNanos();
-      }
+    Comparator<Integer> order = health.getSuccessorOrder();
+    List<Integer> earlierIds =
+        log.getMembership().voters().stream()
+            .map(Member::nodeId)
+            .filter(nodeId -> nodeId != replica.getLeaderId() && !health.isUnresponsive(nodeId))
+            .filter(nodeId -> order.compare(nodeId, host.getNodeId()) < 0)
+            .toList();
+    staggerNanos = earlierIds.size() * timing.getStaggerNanos();
+    if (isImpaired(host.getNodeId()) && !earlierIds.stream().allMatch(this::isImpaired)) {
+      staggerNanos += 2 * timing.getPostponementNanos();
     }
   }
 
@@ -133,8 +137,7 @@ final class Election implements LeaderSelection {
     postponementCount = 0;
     supportedCandidateId = NO_NODE;
     long nowNanos = host.getNowNanos();
-    long timeoutNanos =
-        nowNanos < graceEndNanos ? timing.getMaxLeaderTimeoutNanos() : leaderTimeout.getNanos();
+    long timeoutNanos = leaderTimeout.getNanos();
     leaderLeaseEndNanos = nowNanos + timeoutNanos * 3 / 4;
     setCampaignDelay(timeoutNanos);
   }
@@ -165,14 +168,16 @@ final class Election implements LeaderSelection {
 
   @Override
   public void onTermChange() {
+    if (replica.getTerm() > 1) {
+      boolean wasLeaderSilent =
+          leaderLeaseEndNanos != 0 && host.getNowNanos() >= leaderLeaseEndNanos;
+      leaderTimeout.startGracePeriod(wasLeaderSilent);
+    }
     phase = Phase.IDLE;
     leaderLeaseEndNanos = 0;
     postponementCount = 0;
     supportedCandidateId = NO_NODE;
     leaderlessTermCount++;
-    if (replica.getTerm() > 1) {
-      graceEndNanos = host.getNowNanos() + timing.getSuccessorGraceNanos();
-    }
   }
 
   @Override
@@ -361,7 +366,8 @@ final class Election implements LeaderSelection {
       return false;
     }
     // Of two simultaneous candidates only one continues, which avoids a split vote.
-    boolean outranked = logOrder < 0 || getRank(candidateId) < getRank(host.getNodeId());
+    boolean outranked =
+        logOrder < 0 || health.getSuccessorOrder().compare(candidateId, host.getNodeId()) < 0;
     if ((phase == Phase.IDLE || (phase == Phase.PRE_VOTE && outranked))
         && postponementCount++ < MAX_POSTPONEMENT_COUNT) {
       long previousCampaignNanos = phase == Phase.IDLE ? campaignNanos : 0;

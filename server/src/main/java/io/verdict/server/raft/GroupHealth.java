@@ -11,6 +11,7 @@ import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,8 +35,11 @@ final class GroupHealth {
   /** By node id, this node included. */
   private final Map<Integer, NodeState> nodes = new TreeMap<>();
 
+  private final long coldEndNanos;
   private long roundCount;
   private long noBacklogNanos;
+
+  private record Stall(Cause cause, String subject, long nanos) {}
 
   private static final class NodeState {
     @Nullable HealthReport report;
@@ -64,6 +68,8 @@ final class GroupHealth {
     this.replica = replica;
     this.timing = timing;
     noBacklogNanos = host.getNowNanos();
+    coldEndNanos =
+        replica.getTerm() == 0 ? 0 : host.getNowNanos() + host.getConfig().rebalanceDelayNanos();
   }
 
   @Nullable Impairment getImpairment(int nodeId) {
@@ -91,7 +97,23 @@ final class GroupHealth {
 
   boolean isHealthyFor(int nodeId, long durationNanos) {
     NodeState node = getNode(nodeId);
-    return node.impairment == null && host.getNowNanos() - node.healthySinceNanos >= durationNanos;
+    // When all disks stall together, one node reaches the timeout just before the others.
+    return node.impairment == null
+        && (node.report == null || node.report.stall() == null)
+        && host.getNowNanos() - node.healthySinceNanos >= durationNanos;
+  }
+
+  /** Orders node ids from the best successor to the worst, by evidence that all replicas share. */
+  Comparator<Integer> getSuccessorOrder() {
+    Membership membership = replica.getReplicaLog().getMembership();
+    return Comparator.comparing((Integer nodeId) -> getImpairment(nodeId) != null)
+        .thenComparing(this::isCold)
+        .thenComparing(nodeId -> membership.getRank(nodeId, replica.getGroupId()));
+  }
+
+  private boolean isCold(int nodeId) {
+    NodeState node = nodes.get(nodeId);
+    return node != null && node.report != null && node.report.isCold();
   }
 
   void handleReport(int nodeId, HealthReport report) {
@@ -128,7 +150,12 @@ final class GroupHealth {
           peerId, host.getPeerMonitor().getRoundTripNanos(peerId, ROUND_TRIP_PERCENTILE));
     }
     HealthReport report =
-        new HealthReport(replica.getGroupId(), roundTrips, host.getLossPerMille(), findOwnStall());
+        new HealthReport(
+            replica.getGroupId(),
+            roundTrips,
+            host.getLossPerMille(),
+            findOwnStall(),
+            host.getNowNanos() < coldEndNanos);
     handleReport(host.getNodeId(), report);
     for (int peerId : peerIds) {
       Connection connection = host.getOpenConnection(peerId, replica.getGroupId());
@@ -141,27 +168,31 @@ final class GroupHealth {
   private @Nullable Impairment findOwnStall() {
     ReplicaLog log = replica.getReplicaLog();
     StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
-    long timeoutNanos = timing.getStallTimeoutNanos();
     LogStore store = host.getStore();
-    long diskStallNanos = Math.max(store.getStallNanos(), store.getServiceStallNanos());
     if (!log.isBacklogged()) {
       noBacklogNanos = host.getNowNanos();
     }
-    if (externalState != null && externalState.getStallNanos() >= timeoutNanos) {
-      return createStall(Cause.DISK, "a key store operation", externalState.getStallNanos());
-    } else if (diskStallNanos >= timeoutNanos) {
-      return createStall(Cause.DISK, "a disk operation", diskStallNanos);
-    } else if (host.getNowNanos() - noBacklogNanos >= timeoutNanos) {
-      return createStall(Cause.DISK, "a backlog of writes", host.getNowNanos() - noBacklogNanos);
-    } else if (host.getOtherLoopStallNanos() >= timeoutNanos) {
-      return createStall(Cause.UNRESPONSIVE, "an event loop", host.getOtherLoopStallNanos());
+    Stall longest =
+        Collections.max(
+            List.of(
+                new Stall(
+                    Cause.DISK,
+                    "a key store operation",
+                    externalState == null ? 0 : externalState.getStallNanos()),
+                new Stall(
+                    Cause.DISK,
+                    "a disk operation",
+                    Math.max(store.getStallNanos(), store.getServiceStallNanos())),
+                new Stall(Cause.DISK, "a backlog of writes", host.getNowNanos() - noBacklogNanos),
+                new Stall(Cause.UNRESPONSIVE, "an event loop", host.getOtherLoopStallNanos())),
+            Comparator.comparingLong(Stall::nanos));
+    long timeoutNanos = timing.getStallTimeoutNanos();
+    if (longest.nanos < timeoutNanos / 2) {
+      return null;
     }
-    return null;
-  }
-
-  private Impairment createStall(Cause cause, String subject, long stallNanos) {
-    String detail = subject + " has stalled for " + NANOSECONDS.toMillis(stallNanos) + " ms";
-    return new Impairment(host.getNodeId(), cause, true, detail);
+    String detail =
+        longest.subject + " has stalled for " + NANOSECONDS.toMillis(longest.nanos) + " ms";
+    return new Impairment(host.getNodeId(), longest.cause, longest.nanos >= timeoutNanos, detail);
   }
 
   private void judgeNodes() {
@@ -191,8 +222,9 @@ final class GroupHealth {
       String detail = "it does not answer controller " + host.getNodeId();
       return new Impairment(nodeId, Cause.UNRESPONSIVE, true, detail);
     }
-    if (node.report != null && node.report.stall() != null) {
-      return node.report.stall();
+    Impairment stall = node.report == null ? null : node.report.stall();
+    if (stall != null && stall.demoted()) {
+      return stall;
     }
     long slowNanos = host.getLoop().getMonotonicNanos() - node.slowSinceNanos;
     return slowNanos >= timing.getSlowDurationNanos() ? node.slowness : null;

@@ -162,10 +162,10 @@ final class HandoverPolicy {
         .filter(follower -> follower.isVoter() && follower.isHealthy() && filter.test(follower))
         .map(Replicator::getNodeId)
         .min(
-            Comparator.comparing((Integer nodeId) -> !health.isHealthyFor(nodeId, 0))
-                .thenComparing(
-                    nodeId -> !health.isHealthyFor(nodeId, host.getConfig().rebalanceDelayNanos()))
-                .thenComparing(this::getRank))
+            Comparator.comparing(
+                    (Integer nodeId) ->
+                        !health.isHealthyFor(nodeId, host.getConfig().rebalanceDelayNanos()))
+                .thenComparing(health.getSuccessorOrder()))
         .ifPresent(
             nodeId -> {
               successorId = nodeId;

@@ -10,12 +10,16 @@ import java.util.TreeMap;
  * saturated machine, where another leader would pause too. One peer's pauses do not extend it.
  */
 final class LeaderTimeout {
+  private static final int MAX_GRACE_FACTOR = 4;
+
   private final RaftHost host;
   private final ElectionTiming timing;
   private final Map<Integer, PauseHistory> peerPauses = new TreeMap<>();
   private final PauseHistory ownPauses = new PauseHistory();
   private long lastUpdateNanos;
   private long timeoutNanos;
+  private long graceEndNanos = Long.MIN_VALUE;
+  private int graceFactor = 1;
 
   LeaderTimeout(RaftHost host, ElectionTiming timing) {
     this.host = host;
@@ -25,7 +29,23 @@ final class LeaderTimeout {
   }
 
   long getNanos() {
-    return timeoutNanos;
+    return host.getNowNanos() < graceEndNanos
+        ? graceFactor * timing.getMaxLeaderTimeoutNanos()
+        : timeoutNanos;
+  }
+
+  /**
+   * Gives a successor time for its backlog. Each election adds to that backlog, so the time doubles
+   * whenever a successor is replaced for its silence too.
+   */
+  void startGracePeriod(boolean wasLeaderSilent) {
+    long nowNanos = host.getNowNanos();
+    if (nowNanos >= graceEndNanos + timing.getSuccessorGraceNanos()) {
+      graceFactor = 1;
+    } else if (wasLeaderSilent) {
+      graceFactor = Math.min(2 * graceFactor, MAX_GRACE_FACTOR);
+    }
+    graceEndNanos = nowNanos + graceFactor * timing.getSuccessorGraceNanos();
   }
 
   /** Must be called once per heartbeat interval. */
