@@ -288,6 +288,26 @@ class PartitionLeadershipTest {
   }
 
   @Test
+  void movesNothingWhileEveryEventLoopRunsLate() {
+    for (SimulatedNode node : scenario.cluster.nodes) {
+      scenario.context.scheduleRepeating(
+          ofMillis(610 + 10L * node.getNodeId()), () -> node.getProcess().pauseFor(ofMillis(100)));
+    }
+    scenario.runFor(ofSeconds(8));
+    long epochSum = sumLeaderEpochs();
+    long electionCount = scenario.getElectionCount();
+
+    for (SimulatedNode node : List.of(broker, scenario.cluster.findLeader(1))) {
+      node.getProcess().pauseFor(ofMillis(300));
+      scenario.network.setSendDelay(node.getHost(), ofMillis(120));
+    }
+    scenario.runFor(ofSeconds(4));
+
+    assertThat(sumLeaderEpochs()).isEqualTo(epochSum);
+    assertThat(scenario.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @Test
   void keepsBusyBrokerInBusyCluster() {
     long epochSum = sumLeaderEpochs();
     scenario.network.setDelay(ofMillis(2), ofMillis(3));

@@ -154,9 +154,11 @@ public sealed interface ControllerMessage extends Message {
    *
    * @param diskStallNanos how long the broker's disk has made no progress, or 0 if that is usual
    * @param lossPerMille the share of its packets that are retransmissions
+   * @param loopDelayNanos how late its event loop runs timers
    */
   @Tag(30)
-  record ServiceReport(List<PeerMeasurement> peers, long diskStallNanos, int lossPerMille)
+  record ServiceReport(
+      List<PeerMeasurement> peers, long diskStallNanos, int lossPerMille, long loopDelayNanos)
       implements ControllerMessage, NodeOnly {}
 
   /** The median round trip to a broker that shares a partition with the sender. */

@@ -174,6 +174,7 @@ public sealed interface RaftMessage extends Message.NodeOnly {
    * Tells the other replicas of an elected group what the sender measures.
    *
    * @param lossPerMille the share of its packets that are retransmissions
+   * @param loopDelayNanos how late its event loop runs timers
    * @param stall what has stalled on the sender, or null; not demoted before its timeout
    * @param isCold whether the sender has just restarted, so a leader's code is not compiled
    */
@@ -182,6 +183,7 @@ public sealed interface RaftMessage extends Message.NodeOnly {
       int groupId,
       Map<Integer, Long> roundTripNanosByNodeId,
       int lossPerMille,
+      long loopDelayNanos,
       @Nullable Impairment stall,
       boolean isCold)
       implements RaftMessage, GroupMessage {

@@ -17,6 +17,14 @@ public record ReplicationTiming(Timing timing) {
     return timing.getProcessPauseNanos() * 5 / 4;
   }
 
+  /**
+   * Returns the silence or round trip that saturation explains, when the timers of other nodes run
+   * {@code loopDelayNanos} late. A failover would then only add work.
+   */
+  public long getSaturatedResponseNanos(long loopDelayNanos) {
+    return Math.min(6 * loopDelayNanos, getBrokerTimeoutNanos());
+  }
+
   /** Returns whether a median round trip is slow, compared with that of the other nodes. */
   public boolean isSlow(long roundTripNanos, long referenceNanos) {
     return roundTripNanos > 2 * referenceNanos + timing.getRoundTripNanos() / 4;

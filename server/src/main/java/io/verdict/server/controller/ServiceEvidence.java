@@ -36,6 +36,7 @@ final class ServiceEvidence {
   private final Map<Integer, Map<Integer, PeerMeasurement>> measurements = new HashMap<>();
 
   private final Map<Integer, Long> diskStallNanos = new HashMap<>();
+  private final Map<Integer, Long> loopDelayNanos = new HashMap<>();
   private final Map<Integer, Integer> lossPerMille = new HashMap<>();
   private final List<RoundTrip> roundTrips;
   private final long busyRoundTripNanos;
@@ -63,9 +64,14 @@ final class ServiceEvidence {
             .sorted(Comparator.comparingLong(RoundTrip::nanos).reversed())
             .toList();
     long medianNanos = getLowerMedian(roundTrips.stream().mapToLong(RoundTrip::nanos));
+    long saturatedNanos =
+        timing.getSaturatedResponseNanos(
+            getLowerMedian(loopDelayNanos.values().stream().mapToLong(Long::longValue)));
     // A new link has no round trip yet, so there may be nothing to compare with.
     busyRoundTripNanos =
-        medianNanos == 0 ? Long.MAX_VALUE : timing.getBusyRoundTripNanos(medianNanos);
+        medianNanos == 0
+            ? Long.MAX_VALUE
+            : Math.max(timing.getBusyRoundTripNanos(medianNanos), saturatedNanos);
     typicalDiskStallNanos =
         getLowerMedian(diskStallNanos.values().stream().mapToLong(Long::longValue));
   }
@@ -149,6 +155,7 @@ final class ServiceEvidence {
   }
 
   private void addReport(int reporterId, ServiceReport report) {
+    loopDelayNanos.merge(reporterId, report.loopDelayNanos(), Math::max);
     lossPerMille.merge(reporterId, report.lossPerMille(), Math::max);
     diskStallNanos.merge(reporterId, report.diskStallNanos(), Math::max);
     for (PeerMeasurement measurement : report.peers()) {

@@ -31,7 +31,7 @@ public final class ServiceReporter {
   /** The loops share one disk and one host, so only loop 0 reports on those. */
   private final @Nullable LossMeter lossMeter;
 
-  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0);
+  private ServiceReport sentReport = new ServiceReport(List.of(), 0, 0, 0);
   private long nextReportNanos;
   private long noBacklogNanos;
 
@@ -74,7 +74,7 @@ public final class ServiceReporter {
       }
     }
     if (lossMeter == null) {
-      return new ServiceReport(measurements, 0, 0);
+      return new ServiceReport(measurements, 0, 0, peers.getLoopDelayNanos());
     }
     long nowNanos = context.loop().getActiveNanos();
     if (!logStore.isBacklogged()) {
@@ -85,12 +85,14 @@ public final class ServiceReporter {
     return new ServiceReport(
         measurements,
         stallNanos > timing.getDiskTimeoutNanos() / 3 ? stallNanos : 0,
-        lossMeter.getLossPerMille());
+        lossMeter.getLossPerMille(),
+        peers.getLoopDelayNanos());
   }
 
   private boolean isSignificant(ServiceReport report) {
     if (report.peers().size() != sentReport.peers().size()
         || report.lossPerMille() > 2 * sentReport.lossPerMille() + 1
+        || isChanged(sentReport.loopDelayNanos(), report.loopDelayNanos())
         || isChanged(sentReport.diskStallNanos(), report.diskStallNanos())) {
       return true;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +155,7 @@ final class GroupHealth {
             replica.getGroupId(),
             roundTrips,
             host.getLossPerMille(),
+            host.getPeerMonitor().getLoopDelayNanos(),
             findOwnStall(),
             host.getNowNanos() < coldEndNanos);
     handleReport(host.getNodeId(), report);
@@ -203,7 +205,7 @@ final class GroupHealth {
       }
     }
     nodes.forEach((nodeId, node) -> node.quorumRoundTripNanos = computeQuorumRoundTrip(nodeId));
-    long medianNanos = computeMedianRoundTrip();
+    long medianNanos = computeMedian(node -> node.quorumRoundTripNanos);
     nodes.forEach(
         (nodeId, node) -> {
           if (node.slowness == null) {
@@ -231,7 +233,10 @@ final class GroupHealth {
   }
 
   private @Nullable Impairment findSlowness(int nodeId, NodeState node, long medianNanos) {
-    if (host.getTiming().isSlow(node.quorumRoundTripNanos, medianNanos)) {
+    long loopDelayNanos =
+        computeMedian(other -> other.report == null ? 0 : other.report.loopDelayNanos());
+    if (host.getTiming().isSlow(node.quorumRoundTripNanos, medianNanos)
+        && node.quorumRoundTripNanos > host.getTiming().getSaturatedResponseNanos(loopDelayNanos)) {
       String detail =
           "its round trip to a controller majority is %d ms, and the median is %d ms"
               .formatted(
@@ -276,13 +281,13 @@ final class GroupHealth {
   }
 
   /** Only a minority can be above the median, which bounds how many nodes are judged slow. */
-  private long computeMedianRoundTrip() {
-    long[] roundTrips =
+  private long computeMedian(ToLongFunction<NodeState> measure) {
+    long[] values =
         nodes.values().stream()
             .filter(node -> !node.isUnresponsive)
-            .mapToLong(node -> node.quorumRoundTripNanos)
+            .mapToLong(measure)
             .sorted()
             .toArray();
-    return roundTrips[roundTrips.length / 2];
+    return values[values.length / 2];
   }
 }

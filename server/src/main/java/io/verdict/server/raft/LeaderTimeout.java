@@ -16,7 +16,7 @@ final class LeaderTimeout {
   private final ElectionTiming timing;
   private final Map<Integer, PauseHistory> peerPauses = new TreeMap<>();
   private final PauseHistory ownPauses = new PauseHistory();
-  private long lastUpdateNanos;
+
   private long timeoutNanos;
   private long graceEndNanos = Long.MIN_VALUE;
   private int graceFactor = 1;
@@ -24,7 +24,7 @@ final class LeaderTimeout {
   LeaderTimeout(RaftHost host, ElectionTiming timing) {
     this.host = host;
     this.timing = timing;
-    lastUpdateNanos = host.getLoop().getMonotonicNanos();
+
     timeoutNanos = timing.getMinLeaderTimeoutNanos();
   }
 
@@ -51,21 +51,25 @@ final class LeaderTimeout {
   /** Must be called once per heartbeat interval. */
   void updateTimeout(List<Integer> peerIds) {
     long nowNanos = host.getLoop().getMonotonicNanos();
-    ownPauses.addPause(nowNanos - lastUpdateNanos - timing.getHeartbeatIntervalNanos(), nowNanos);
-    lastUpdateNanos = nowNanos;
+    PeerMonitor monitor = host.getPeerMonitor();
+    ownPauses.addPause(monitor.getLastDelayNanos(), nowNanos);
     long longestNanos = ownPauses.longestNanos;
     long secondLongestNanos = ownPauses.longestNanos;
     for (int peerId : peerIds) {
       PauseHistory history = peerPauses.computeIfAbsent(peerId, unused -> new PauseHistory());
-      history.recordSilence(host.getPeerMonitor().getSilenceNanos(peerId), nowNanos);
+      history.recordSilence(monitor.getSilenceNanos(peerId), nowNanos);
       secondLongestNanos =
           Math.max(secondLongestNanos, Math.min(longestNanos, history.longestNanos));
       longestNanos = Math.max(longestNanos, history.longestNanos);
     }
+    long toleratedNanos =
+        Math.max(
+            2 * secondLongestNanos,
+            host.getTiming().getSaturatedResponseNanos(monitor.getLoopDelayNanos()));
     timeoutNanos =
         Math.max(
             timing.getMinLeaderTimeoutNanos(),
-            Math.min(2 * secondLongestNanos, timing.getMaxLeaderTimeoutNanos()));
+            Math.min(toleratedNanos, timing.getMaxLeaderTimeoutNanos()));
   }
 
   /** The longest recent pause of one node. */

@@ -3,7 +3,6 @@ package io.verdict.server.raft;
 import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +23,7 @@ final class LinkProbe {
   int groupId;
 
   private final RaftHost host;
-  private final long[] sampleNanos = new long[WINDOW_ROUND_COUNT];
-  private final long[] sortedSampleNanos = new long[WINDOW_ROUND_COUNT];
-  private int nextSampleIndex;
+  private final SampleWindow roundTrips = new SampleWindow(WINDOW_ROUND_COUNT);
   private @Nullable Connection connection;
   private @Nullable NodeIdentity measuredIdentity;
   private boolean hasResponded;
@@ -58,7 +55,7 @@ final class LinkProbe {
   }
 
   long getRoundTripNanos(int percentile) {
-    return sortedSampleNanos[(WINDOW_ROUND_COUNT - 1) * percentile / 100];
+    return roundTrips.getPercentile(percentile);
   }
 
   void runRound(long nowNanos) {
@@ -76,13 +73,13 @@ final class LinkProbe {
     if (!Objects.equals(identity, measuredIdentity)) {
       measuredIdentity = identity;
       lastRoundTripNanos = 0;
-      Arrays.fill(sampleNanos, 0);
+      roundTrips.clearSamples();
     }
     // A heartbeat that is queued behind bulk data is late, but the peer still acknowledges that.
     boolean isSilent = isPending && current.getLastReceiveNanos() == lastReceiveNanos;
     silentRoundCount = isSilent ? silentRoundCount + 1 : 0;
     lastReceiveNanos = current.getLastReceiveNanos();
-    addSample(Math.max(lastRoundTripNanos, isPending ? nowNanos - sendNanos : 0));
+    roundTrips.addSample(Math.max(lastRoundTripNanos, isPending ? nowNanos - sendNanos : 0));
     if (!isPending) {
       isPending = true;
       pendingRoundCount = 0;
@@ -101,12 +98,5 @@ final class LinkProbe {
       silentRoundCount = 0;
       lastRoundTripNanos = host.getNowNanos() - sendNanos;
     }
-  }
-
-  private void addSample(long roundTripNanos) {
-    sampleNanos[nextSampleIndex] = roundTripNanos;
-    nextSampleIndex = (nextSampleIndex + 1) % WINDOW_ROUND_COUNT;
-    System.arraycopy(sampleNanos, 0, sortedSampleNanos, 0, WINDOW_ROUND_COUNT);
-    Arrays.sort(sortedSampleNanos);
   }
 }

@@ -21,7 +21,13 @@ public final class PeerMonitor {
   /** Membership changes are not announced to this class, so it also lists the peers this often. */
   private static final int REFRESH_ROUND_COUNT = 100;
 
+  private static final int DELAY_WINDOW_ROUND_COUNT = 200;
+
+  /** Low enough to leave out the garbage collections of a healthy node. */
+  private static final int DELAY_PERCENTILE = 97;
+
   private final RaftHost host;
+  private final SampleWindow loopDelays = new SampleWindow(DELAY_WINDOW_ROUND_COUNT);
   private final List<Runnable> listeners = new ArrayList<>();
   private final Map<Integer, Integer> loopCountsByNodeId = new HashMap<>();
   private final Map<Connection, LinkProbe> probesByConnection = new HashMap<>();
@@ -30,9 +36,12 @@ public final class PeerMonitor {
   private Map<Integer, Map<Integer, LinkProbe>> probes = new TreeMap<>();
 
   private int roundsUntilRefresh;
+  private long lastRoundNanos;
+  private long lastDelayNanos;
 
   PeerMonitor(RaftHost host) {
     this.host = host;
+    lastRoundNanos = host.getLoop().getMonotonicNanos();
     host.getLoop().scheduleRepeating(host.getTiming().getProbeIntervalNanos(), this::runRound);
   }
 
@@ -63,7 +72,19 @@ public final class PeerMonitor {
 
   /** Returns whether the silence of {@code nodeId} is too long for its recent round trips. */
   public boolean isSilent(int nodeId) {
-    return getMaximum(nodeId, this::getExcessSilenceNanos) >= host.getTiming().getSuspicionNanos();
+    return getMaximum(nodeId, this::getExcessSilenceNanos) >= host.getTiming().getSuspicionNanos()
+        && getSilenceNanos(nodeId)
+            >= host.getTiming().getSaturatedResponseNanos(getLoopDelayNanos());
+  }
+
+  /** Returns a high percentile of this loop's recent timer delays, which show saturation. */
+  public long getLoopDelayNanos() {
+    return loopDelays.getPercentile(DELAY_PERCENTILE);
+  }
+
+  /** Returns how late the current round has started. */
+  long getLastDelayNanos() {
+    return lastDelayNanos;
   }
 
   private long getExcessSilenceNanos(LinkProbe probe) {
@@ -104,7 +125,16 @@ public final class PeerMonitor {
     return probes.getOrDefault(nodeId, Map.of()).values();
   }
 
+  private void measureLoopDelay() {
+    long nowNanos = host.getLoop().getMonotonicNanos();
+    lastDelayNanos =
+        Math.max(0, nowNanos - lastRoundNanos - host.getTiming().getProbeIntervalNanos());
+    lastRoundNanos = nowNanos;
+    loopDelays.addSample(lastDelayNanos);
+  }
+
   private void runRound() {
+    measureLoopDelay();
     if (roundsUntilRefresh-- == 0) {
       roundsUntilRefresh = REFRESH_ROUND_COUNT;
       refreshProbes();
