@@ -1,6 +1,9 @@
-"""Drives confluent-kafka for ExternalClientsIT: COMMAND BOOTSTRAP_SERVERS TOPIC [ARGUMENT...]."""
+"""Drives confluent-kafka for the tests: COMMAND BOOTSTRAP_SERVERS TOPIC [ARGUMENT...]."""
 
+import itertools
+import os
 import sys
+import time
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
@@ -68,18 +71,82 @@ def produce_value(servers, topic, codec, value):
         sys.exit(f"Delivery reports: {errors}")
 
 
-def init_transactions(servers, transactional_id):
-    producer = Producer({"bootstrap.servers": servers, "transactional.id": transactional_id})
+def write_transactions(servers, topic, stop_file):
+    """Writes each number to three partitions and prints its outcome, until stop_file exists."""
+    producer = None
+    for number in itertools.count():
+        if os.path.exists(stop_file):
+            return
+        if producer is None:
+            producer = Producer({"bootstrap.servers": servers, "transactional.id": topic})
+            producer.init_transactions(TIMEOUT_SECONDS)
+        outcome = write_transaction(producer, topic, number)
+        print(f"{outcome} n{number}", flush=True)
+        if outcome == "UNKNOWN":
+            producer = None
+
+
+def write_transaction(producer, topic, number):
     try:
-        producer.init_transactions(TIMEOUT_SECONDS)
+        producer.begin_transaction()
+        for partition in range(3):
+            producer.produce(topic, f"n{number}", partition=partition)
+        if number % 10 != 9:
+            producer.commit_transaction()
+            return "COMMITTED"
+        producer.flush()
     except KafkaException as failure:
-        print(f"fatal={failure.args[0].fatal()} {failure.args[0].str()}")
+        print(failure, file=sys.stderr)
+    try:
+        producer.abort_transaction()
+        return "ABORTED"
+    except KafkaException as failure:
+        print(failure, file=sys.stderr)
+        return "UNKNOWN"
+
+
+def recover_from_errors(servers, topic):
+    """Prints the errors of a transaction that timed out, and of one that was fenced."""
+    settings = {"bootstrap.servers": servers, "transactional.id": topic}
+    first = Producer({**settings, "transaction.timeout.ms": 3000})
+    first.init_transactions(TIMEOUT_SECONDS)
+    begin_transaction(first, topic, "expired")
+    consumer = Consumer({"bootstrap.servers": servers, "group.id": "unused"})
+    while consumer.get_watermark_offsets(TopicPartition(topic, 0), TIMEOUT_SECONDS)[1] == 0:
+        time.sleep(0.1)
+    print_error(first.commit_transaction)
+    first.abort_transaction(TIMEOUT_SECONDS)
+    begin_transaction(first, topic, "recovered")
+    first.commit_transaction(TIMEOUT_SECONDS)
+
+    begin_transaction(first, topic, "fenced")
+    second = Producer(settings)
+    second.init_transactions(TIMEOUT_SECONDS)
+    print_error(first.commit_transaction)
+    print_error(first.abort_transaction)
+    begin_transaction(second, topic, "replacement")
+    second.commit_transaction(TIMEOUT_SECONDS)
+
+
+def begin_transaction(producer, topic, value):
+    producer.begin_transaction()
+    producer.produce(topic, value)
+    producer.flush(TIMEOUT_SECONDS)
+
+
+def print_error(function):
+    try:
+        function(TIMEOUT_SECONDS)
+    except KafkaException as failure:
+        error = failure.args[0]
+        print(f"{error.name()} abortable={error.txn_requires_abort()} fatal={error.fatal()}")
 
 
 COMMANDS = {
     "consume": consume_to_end,
     "group": consume_in_group,
     "produce": produce_value,
-    "init": init_transactions,
+    "transactions": write_transactions,
+    "recover": recover_from_errors,
 }
 COMMANDS[sys.argv[1]](*sys.argv[2:])

@@ -214,10 +214,22 @@ class ExternalClientsIT {
   }
 
   @Test
-  void refusesTransactionalProducersOfProtocolV1() throws Exception {
-    assertThat(runPython("init", "v1").output()).contains("fatal=True", "transaction protocol V1");
-    assertThat(runKcat("value", "-P -t history -X transactional.id=v1").error())
-        .contains("transaction protocol V1");
+  void runsTransactionsOfLibrdkafka() throws Exception {
+    TopicPartition partition = clients.createTopic("librdkafka", 1).get(0);
+
+    assertThat(getLines(runPython("recover", "librdkafka")))
+        .containsExactly(
+            "UNKNOWN_PRODUCER_ID abortable=True fatal=False",
+            "UNKNOWN_PRODUCER_ID abortable=True fatal=False",
+            "_FENCED abortable=False fatal=True");
+    getLines(runKcat("kcat", "-P -t librdkafka -X transactional.id=kcat"));
+
+    assertThat(StockClients.getValues(clients.readPartition(partition, 5)))
+        .containsExactly("recovered", "replacement", "kcat");
+  }
+
+  @Test
+  void refusesTransactionsOfJava3() throws Exception {
     CommandResult java =
         runCommand(
             "",

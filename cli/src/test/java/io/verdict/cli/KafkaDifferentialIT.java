@@ -188,7 +188,8 @@ class KafkaDifferentialIT {
   private int selectVersion(Request request, int runIndex) {
     ApiVersion served = servedApis.get(request.api());
     return Math.min(
-        served.maxVersion(), Math.max(served.minVersion() + runIndex, request.minVersion()));
+        Math.min(served.maxVersion(), request.maxVersion()),
+        Math.max(served.minVersion() + runIndex, request.minVersion()));
   }
 
   private void runScenario(KafkaScenario scenario, int runIndex, String runId)

@@ -19,7 +19,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** A sequence of Kafka requests. src/test/kafka-scenarios/README.md describes the syntax. */
 record KafkaScenario(String name, List<Step> steps) {
-  private static final Pattern REQUEST = Pattern.compile("(\\w+)(?: (\\d+)\\+)? (\\{.*)");
+  private static final Pattern REQUEST =
+      Pattern.compile("(\\w+)(?: (\\d+)(?:\\+|-(\\d+)))? (\\{.*)");
 
   sealed interface Step {}
 
@@ -36,6 +37,7 @@ record KafkaScenario(String name, List<Step> steps) {
       String location,
       ApiKeys api,
       int minVersion,
+      int maxVersion,
       String json,
       Map<String, String> conditions,
       Map<String, String> variables,
@@ -95,7 +97,8 @@ record KafkaScenario(String name, List<Step> steps) {
             .findFirst()
             .orElseThrow(() -> new IllegalArgumentException(location + " names an unknown API")),
         matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)),
-        matcher.group(3),
+        matcher.group(3) == null ? Integer.MAX_VALUE : Integer.parseInt(matcher.group(3)),
+        matcher.group(4),
         new LinkedHashMap<>(),
         new LinkedHashMap<>(),
         new ArrayList<>());

@@ -54,6 +54,17 @@ final class KafkaCheckout {
     context.recordEvent(new Event.CommitCall(callStartNanos, id, 0));
   }
 
+  void recordUnknownCommit() {
+    context.recordEvent(
+        new Event.Answer(
+            context.createTimestamp(),
+            id,
+            0,
+            Event.Call.COMMIT,
+            callStartNanos,
+            Event.Result.UNKNOWN));
+  }
+
   void recordAnswer(Event.Call call, boolean isCommitted) {
     context.recordEvent(
         new Event.Answer(

@@ -43,6 +43,10 @@ final class KafkaClientConnection implements SimulatedSocket.Handler {
         response -> {});
   }
 
+  void close() {
+    socket.close();
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -51,7 +55,11 @@ final class KafkaClientConnection implements SimulatedSocket.Handler {
   void sendRequest(ApiMessage data, Consumer<@Nullable AbstractResponse> callback) {
     ApiKeys apiKey = ApiKeys.forId(data.apiKey());
     RequestHeader header =
-        new RequestHeader(apiKey, KafkaRequests.getVersion(apiKey), client.process.getHost(), 0);
+        new RequestHeader(
+            apiKey,
+            KafkaRequests.getVersion(apiKey, client.usesProtocolV1),
+            client.process.getHost(),
+            0);
     requests.add(new Request(header, data, callback));
     if (requests.size() == 1) {
       transmitRequest(requests.element());

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -46,11 +48,17 @@ final class KafkaProtocolClient {
   final boolean isJava;
   Duration requestTimeout = Duration.ofSeconds(3);
 
+  boolean usesProtocolV1;
+
   /** How long the network holds back the next request of an API. */
   Function<ApiKeys, Duration> requestDelay = apiKey -> Duration.ZERO;
 
   private final SimulatedCluster cluster;
   private final Map<Integer, KafkaClientConnection> connectionsByNodeId = new HashMap<>();
+
+  /** librdkafka has a connection of its own for the transaction coordinator. */
+  private final Map<Integer, KafkaClientConnection> coordinatorConnections = new HashMap<>();
+
   private final Map<TopicPartition, MetadataResponsePartition> partitions = new HashMap<>();
   private final Map<String, Integer> coordinatorIdsByKey = new HashMap<>();
   private final List<Integer> listedBrokerIds = new ArrayList<>();
@@ -104,14 +112,22 @@ final class KafkaProtocolClient {
   }
 
   void sendToNode(int nodeId, ApiMessage request, Callback callback) {
+    sendToNode(connectionsByNodeId, nodeId, request, callback);
+  }
+
+  private void sendToNode(
+      Map<Integer, KafkaClientConnection> connections,
+      int nodeId,
+      ApiMessage request,
+      Callback callback) {
     if (nodeId == NO_NODE) {
       getLoop().execute(() -> callback.onResponse(Errors.NETWORK_EXCEPTION, null));
       return;
     }
-    KafkaClientConnection connection = connectionsByNodeId.get(nodeId);
+    KafkaClientConnection connection = connections.get(nodeId);
     if (connection == null || connection.isClosed()) {
       connection = new KafkaClientConnection(this, cluster.nodes.get(nodeId).config.listener());
-      connectionsByNodeId.put(nodeId, connection);
+      connections.put(nodeId, connection);
     }
     connection.sendRequest(
         request,
@@ -123,6 +139,12 @@ final class KafkaProtocolClient {
               response == null ? Errors.NETWORK_EXCEPTION : KafkaRequests.getError(response),
               response);
         });
+  }
+
+  void closeConnection(int nodeId) {
+    Stream.of(connectionsByNodeId.remove(nodeId), coordinatorConnections.remove(nodeId))
+        .filter(Objects::nonNull)
+        .forEach(KafkaClientConnection::close);
   }
 
   void sendToLeader(TopicPartition partition, ApiMessage request, Callback callback) {
@@ -140,7 +162,9 @@ final class KafkaProtocolClient {
   void sendToCoordinator(CoordinatorType type, String key, ApiMessage request, Callback callback) {
     Integer nodeId = coordinatorIdsByKey.get(key);
     if (nodeId != null) {
+      boolean isDedicated = usesProtocolV1 && type == CoordinatorType.TRANSACTION;
       sendToNode(
+          isDedicated ? coordinatorConnections : connectionsByNodeId,
           nodeId,
           request,
           (error, response) -> {
@@ -148,6 +172,9 @@ final class KafkaProtocolClient {
                 || error == Errors.NOT_COORDINATOR
                 || error == Errors.COORDINATOR_NOT_AVAILABLE) {
               coordinatorIdsByKey.remove(key);
+              if (isDedicated) {
+                closeConnection(nodeId);
+              }
             }
             callback.onResponse(error, response);
           });

@@ -107,7 +107,7 @@ final class KafkaReader {
               Optional.of(client.getLeaderEpoch(partition))));
     }
     FetchSessionHandler.FetchRequestData data = builder.build();
-    short version = KafkaRequests.getVersion(ApiKeys.FETCH);
+    short version = KafkaRequests.getVersion(ApiKeys.FETCH, client.usesProtocolV1);
     FetchRequest request =
         FetchRequest.Builder.forConsumer(version, MAX_WAIT_MILLIS, 1, data.toSend())
             .metadata(data.metadata())

@@ -35,11 +35,15 @@ final class KafkaRequests {
   private KafkaRequests() {}
 
   /** Returns the last version that names topics instead of using their ids. */
-  static short getVersion(ApiKeys apiKey) {
+  static short getVersion(ApiKeys apiKey, boolean usesProtocolV1) {
     return switch (apiKey) {
-      case PRODUCE, FETCH, METADATA -> 12;
+      case PRODUCE -> (short) (usesProtocolV1 ? 10 : 12);
+      case INIT_PRODUCER_ID -> (short) (usesProtocolV1 ? 4 : 5);
+      case END_TXN -> (short) (usesProtocolV1 ? 1 : 5);
+      case TXN_OFFSET_COMMIT -> (short) (usesProtocolV1 ? 3 : 5);
+      case FETCH, METADATA -> 12;
       case OFFSET_COMMIT, OFFSET_FETCH, JOIN_GROUP -> 9;
-      case CREATE_TOPICS, DELETE_TOPICS, INIT_PRODUCER_ID, END_TXN -> 5;
+      case CREATE_TOPICS, DELETE_TOPICS -> 5;
       case API_VERSIONS, FIND_COORDINATOR, HEARTBEAT -> 4;
       default -> apiKey.oldestVersion();
     };

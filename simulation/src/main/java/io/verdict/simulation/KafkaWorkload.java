@@ -22,6 +22,7 @@ final class KafkaWorkload {
   private final List<SequentialClient> clients = new ArrayList<>();
   private final List<KafkaReader> readers = new ArrayList<>();
   private double delayProbability;
+  private boolean isStopped;
 
   /** Above the numbers of the native producers, their transactional ids and the other readers. */
   private int nextNumber = 100_000;
@@ -42,10 +43,12 @@ final class KafkaWorkload {
     startClient(new IdempotentKafkaProducer(context, this));
     startClient(
         new TransactionalKafkaProducer(context, this, allocateNumber(), REPLACEMENT_PROBABILITY));
+    startClient(new LibrdkafkaProducer(context, this, allocateNumber()));
     startClient(new AdminClientModel(cluster, createClient(allocateNumber())));
   }
 
   void stopClients() {
+    isStopped = true;
     delayProbability = 0;
     clients.forEach(SequentialClient::stopSteps);
   }
@@ -71,7 +74,9 @@ final class KafkaWorkload {
   }
 
   void startClient(SequentialClient.Step step) {
-    clients.add(new SequentialClient(context, step));
+    if (!isStopped) {
+      clients.add(new SequentialClient(context, step));
+    }
   }
 
   int allocateNumber() {
@@ -79,8 +84,12 @@ final class KafkaWorkload {
   }
 
   KafkaProtocolClient createClient(int number) {
+    return createClient(number, context.random.nextBoolean());
+  }
+
+  KafkaProtocolClient createClient(int number, boolean isJava) {
     KafkaProtocolClient client =
-        new KafkaProtocolClient(context, cluster, "kafka" + number, context.random.nextBoolean());
+        new KafkaProtocolClient(context, cluster, "kafka" + number, isJava);
     client.requestTimeout = context.drawDuration(1_000, 4_000);
     client.requestDelay =
         apiKey ->

@@ -1,6 +1,5 @@
 package io.verdict.simulation;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +21,7 @@ class DelayedDeleteRecordsTest {
 
   @Test
   void delayedDeleteRecordsKeepsTheRecordsOfARecreatedTopic() {
-    performOperation(Topics.createOperation(TOPIC, 1));
+    scenario.performOperation(Topics.createOperation(TOPIC, 1));
     commitRecord("old");
     SimulatedNode leader = scenario.cluster.findLeader(getGroupId());
     BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
@@ -35,8 +34,8 @@ class DelayedDeleteRecordsTest {
         .isEqualTo(Errors.NETWORK_EXCEPTION);
 
     do {
-      performOperation(new AdminOperation.DeleteTopic(TOPIC));
-      performOperation(Topics.createOperation(TOPIC, 1));
+      scenario.performOperation(new AdminOperation.DeleteTopic(TOPIC));
+      scenario.performOperation(Topics.createOperation(TOPIC, 1));
     } while (!leader.equals(scenario.cluster.findLeader(getGroupId())));
     commitRecord("new");
     assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isZero();
@@ -62,12 +61,5 @@ class DelayedDeleteRecordsTest {
             .commitRecordsAsync(key, List.of(new ProducerRecord<>(TOPIC, new byte[1])));
     scenario.waitUntil(ofSeconds(10), call::isDone);
     assertThat(call.join()).isInstanceOf(Committed.class);
-  }
-
-  private void performOperation(AdminOperation operation) {
-    var call = scenario.simulation.workload.resolvers.get(0).admin.performOperationAsync(operation);
-    scenario.waitUntil(ofSeconds(10), call::isDone);
-    call.join();
-    scenario.runFor(ofMillis(300));
   }
 }

@@ -98,7 +98,7 @@ class KafkaRedirectionTest {
     var request =
         new ProduceRequest(
             KafkaRequests.createProduce("checkout", getTopicPartition(), batch),
-            KafkaRequests.getVersion(ApiKeys.PRODUCE));
+            KafkaRequests.getVersion(ApiKeys.PRODUCE, /* usesProtocolV1= */ false));
     assertThat(new Exchange(leader, request).awaitResponse(ofSeconds(2)).errorCounts())
         .containsOnlyKeys(Errors.NOT_LEADER_OR_FOLLOWER);
   }

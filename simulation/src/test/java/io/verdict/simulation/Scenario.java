@@ -7,6 +7,7 @@ import io.verdict.client.FinalOutcome;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.history.Event;
@@ -80,6 +81,14 @@ final class Scenario {
 
   void runFor(Duration duration) {
     context.simulator.runFor(duration);
+  }
+
+  /** Performs an admin operation, and lets the brokers learn of it. */
+  void performOperation(AdminOperation operation) {
+    var call = simulation.workload.resolvers.get(0).admin.performOperationAsync(operation);
+    waitUntil(Duration.ofSeconds(10), call::isDone);
+    call.join();
+    runFor(Duration.ofMillis(300));
   }
 
   SimulatedProducer openProducer() {

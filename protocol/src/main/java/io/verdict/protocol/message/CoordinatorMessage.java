@@ -289,6 +289,37 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage, NodeOnly {}
 
   /**
+   * A broker asks a home shard for an epoch's first transaction that is not committed. The requests
+   * of Kafka's transaction protocol V1 belong to it. Needs cluster version 2.
+   */
+  @Tag(80)
+  record GetCurrentTransaction(long requestId, long producerId, int epoch)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Answers {@link GetCurrentTransaction}, linearizably.
+   *
+   * @param sequence -1 if the epoch is not open
+   * @param isOpen whether the transaction can still commit
+   * @param hasBegun whether a write or an abort shows that the producer has begun it
+   */
+  @Tag(81)
+  record CurrentTransaction(
+      long requestId, ErrorCode error, long sequence, boolean isOpen, boolean hasBegun)
+      implements CoordinatorMessage, NodeOnly {
+    public static CurrentTransaction createEmpty(GetCurrentTransaction request, ErrorCode error) {
+      return new CurrentTransaction(request.requestId(), error, -1, false, false);
+    }
+  }
+
+  /**
+   * As {@link CommitTransaction} from a broker, but does not wait until a partition shows a record.
+   * Needs cluster version 2.
+   */
+  @Tag(82)
+  record CommitEvenIfEmpty(TransactionId transactionId) implements CoordinatorMessage, NodeOnly {}
+
+  /**
    * The latest epoch of a transactional id.
    *
    * @param latestTransaction the epoch's last transaction on its home shard that is decided, or

@@ -215,8 +215,7 @@ final class PartitionLeader {
   private void continueEpoch(WriteRequest request, SequenceState previous) {
     long sequence = request.sequence();
     if (request.kind() == WriteKind.IDEMPOTENT) {
-      // Kafka's sequences wrap at 2^31; choose the congruent value nearest to the expected one.
-      sequence = previous.nextSequence() + ((int) (sequence - previous.nextSequence()) << 1 >> 1);
+      sequence = previous.unwrapKafkaSequence(sequence);
     }
     long endSequence =
         sequence + request.kind().getSequenceCount(RecordBatches.getRecordCount(request.batch()));

@@ -24,4 +24,9 @@ record SequenceState(int epoch, long firstSequence, long nextSequence, long last
             : sequence;
     return new SequenceState(epoch, firstSequence, sequence + sequenceCount, baseOffset);
   }
+
+  /** Kafka's sequences wrap at 2^31. Returns the congruent value nearest to the expected one. */
+  long unwrapKafkaSequence(long sequence) {
+    return nextSequence + ((int) (sequence - nextSequence) << 1 >> 1);
+  }
 }

@@ -124,6 +124,40 @@ public final class WriteHandler {
   }
 
   /**
+   * As {@link #appendKafkaTransactionalBatch} for protocol V1, whose record sequences continue
+   * across the transactions of an epoch.
+   */
+  public void appendKafkaV1TransactionalBatch(
+      int groupId,
+      TransactionId transactionId,
+      int timeoutMillis,
+      String principal,
+      byte[] batch,
+      WriteCallback onComplete) {
+    WriteCallback callback = countResults(onComplete);
+    Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
+    if (partition == null) {
+      return;
+    }
+    int baseSequence = ByteBuffer.wrap(batch).getInt(RecordBatches.BASE_SEQUENCE);
+    SequenceState previous =
+        Objects.requireNonNull(partition.getLeader()).getSequenceState(transactionId.producerId());
+    long sequence = previous == null ? baseSequence : previous.unwrapKafkaSequence(baseSequence);
+    submitTransactionalWrite(
+        groupId,
+        new WriteRequest(
+            WriteKind.KAFKA_TRANSACTIONAL,
+            transactionId,
+            sequence,
+            0,
+            timeoutMillis,
+            batch,
+            callback),
+        principal,
+        null);
+  }
+
+  /**
    * Reports NONE if a shard can decide {@code transactionId} and {@code principal} opened its
    * epoch. The answer may be cached, so the epoch may since have been fenced.
    */

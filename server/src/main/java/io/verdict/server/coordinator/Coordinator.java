@@ -11,11 +11,14 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.Forwardable;
+import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
@@ -173,6 +176,17 @@ public final class Coordinator {
     dispatcher.register(
         VerifyTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        CommitEvenIfEmpty.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        GetCurrentTransaction.class,
+        (connection, message) ->
+            routeToLeader(
+                true,
+                Shards.getHomeShard(message.producerId(), shardCount),
+                leader -> leader.currentTransactions().handleRequest(connection, message),
+                error -> connection.send(CurrentTransaction.createEmpty(message, error))));
     dispatcher.register(InquireOutcome.class, this::handleInquiry);
   }
 

@@ -46,13 +46,14 @@ record EpochAllocator(
   /**
    * Returns the epoch that follows {@code latest}. A Kafka producer's first epoch is random, to
    * make up for its short id. It is even and later ones are odd, which shows a broker that a
-   * transactional id is reused.
+   * transactional id is reused. They wrap around, since each abort of protocol V1 takes one and
+   * epochs are compared only within a producer id.
    */
   int chooseEpoch(OpenProducer request, @Nullable EpochId latest) {
     if (isKafkaProducer(request)) {
       return latest == null
           ? random.nextInt(KAFKA_FIRST_EPOCH_LIMIT) & ~1
-          : (latest.epoch() + 1) | 1;
+          : ((latest.epoch() + 1) % (2 * KAFKA_FIRST_EPOCH_LIMIT)) | 1;
     }
     return latest == null ? 0 : latest.epoch() + 1;
   }

@@ -12,6 +12,7 @@ record ShardLeader(
     EpochPropagator propagator,
     EpochEvictor evictor,
     ProducerDirectory directory,
+    CurrentTransactionFinder currentTransactions,
     DecisionReader decisions) {
 
   static ShardLeader startTerm(
@@ -48,6 +49,7 @@ record ShardLeader(
         propagator,
         evictor,
         new ProducerDirectory(state, store, log, transactions, config.maxPendingRequests()),
+        new CurrentTransactionFinder(state, store, log, transactions, config.maxPendingRequests()),
         new DecisionReader(state, store, log));
   }
 

@@ -57,6 +57,10 @@ final class TransactionManager {
         || inquiries.containsTransaction(id);
   }
 
+  boolean hasInquirer(TransactionId id) {
+    return !inquiries.getInquirers(id).isEmpty();
+  }
+
   void onTick() {
     inquiries.onTick(
         commit ->
@@ -93,7 +97,7 @@ final class TransactionManager {
 
   private void handleUndecided(TransactionRequest request, boolean confirmed) {
     if (request instanceof TransactionRequest.Commit commit) {
-      if (!commit.isDelegated() || !inquiries.getInquirers(commit.id()).isEmpty()) {
+      if (!commit.awaitsInquiry() || hasInquirer(commit.id())) {
         decider.startCommit(commit);
       } else if (!inquiries.holdCommit(commit)) {
         responder.sendUndecided(commit, ErrorCode.OVERLOADED);

@@ -3,6 +3,7 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
@@ -34,19 +35,19 @@ sealed interface TransactionRequest {
   /** Returns the permission that others than the owner need, or null if none suffices. */
   @Nullable Operation getRequiredOperation();
 
-  /** Commits the transaction, unless it is decided. */
+  /**
+   * Commits the transaction, unless it is decided.
+   *
+   * @param awaitsInquiry whether a partition must first show that the transaction has a record
+   */
   record Commit(
       Requester requester,
       TransactionId id,
       int[] participantGroupIds,
       @Nullable String idempotencyKey,
-      @Nullable KeyAge keyAge)
+      @Nullable KeyAge keyAge,
+      boolean awaitsInquiry)
       implements TransactionRequest {
-    /** Returns whether a node commits for a Kafka producer, which names no participants. */
-    boolean isDelegated() {
-      return participantGroupIds.length == 0 && requester.connection().getPeer().node() != null;
-    }
-
     @Override
     public boolean hasValidArguments(int shardCount) {
       return idempotencyKey == null
@@ -104,7 +105,19 @@ sealed interface TransactionRequest {
         message.transactionId(),
         message.participantGroupIds(),
         message.idempotencyKey(),
-        keyAge);
+        keyAge,
+        // A node commits for a Kafka producer, which names no participants.
+        message.participantGroupIds().length == 0 && connection.getPeer().node() != null);
+  }
+
+  static TransactionRequest fromMessage(Connection connection, CommitEvenIfEmpty message) {
+    return new Commit(
+        new Requester.Client(connection),
+        message.transactionId(),
+        new int[0],
+        null,
+        null,
+        /* awaitsInquiry= */ false);
   }
 
   static TransactionRequest fromMessage(Connection connection, AbortTransaction message) {

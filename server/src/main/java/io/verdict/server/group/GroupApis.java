@@ -34,8 +34,7 @@ final class GroupApis {
     kafka.registerHandler(ApiKeys.OFFSET_COMMIT, 2, 10, handler);
     kafka.registerHandler(ApiKeys.OFFSET_FETCH, 1, 10, handler);
     kafka.registerHandler(ApiKeys.OFFSET_DELETE, 0, 0, handler);
-    // Earlier versions belong to transaction protocol V1.
-    kafka.registerHandler(ApiKeys.TXN_OFFSET_COMMIT, 5, 6, handler);
+    kafka.registerHandler(ApiKeys.TXN_OFFSET_COMMIT, 3, 6, handler);
     kafka.registerHandler(ApiKeys.LIST_GROUPS, 0, 5, handler);
     kafka.registerHandler(ApiKeys.DESCRIBE_GROUPS, 0, 6, handler);
     kafka.registerHandler(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1, handler);

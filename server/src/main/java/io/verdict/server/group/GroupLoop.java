@@ -16,6 +16,7 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.SendTimeBounds;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
+import io.verdict.server.kafka.transaction.CurrentTransactionReader;
 import io.verdict.server.runtime.LoopContext;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,10 @@ final class GroupLoop {
 
   LoopContext getContext() {
     return kafka.getContext();
+  }
+
+  CurrentTransactionReader getCurrentTransactions() {
+    return kafka.currentTransactions;
   }
 
   ClusterMetadata getMetadata() {

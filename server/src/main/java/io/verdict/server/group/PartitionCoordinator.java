@@ -65,6 +65,7 @@ final class PartitionCoordinator {
   private final GroupConflicts conflicts;
   private final CoordinatorTimers timers;
   private final PendingTransactions transactions;
+  private final ProducerConnections producerConnections;
   private final GroupCoordinatorShard groups;
   private final Set<CompletableFuture<?>> deferredResponses = new LinkedHashSet<>();
   private final EventLoop.Timer maintenanceTimer;
@@ -91,6 +92,7 @@ final class PartitionCoordinator {
     this.log = new OffsetsLog(keyedLog, this::close);
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
+    this.producerConnections = new ProducerConnections(context.loop());
     this.joinBudget = new JoinBudget(context.loop());
     this.conflicts = new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0);
     this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
@@ -133,6 +135,10 @@ final class PartitionCoordinator {
 
   GroupConflicts getConflicts() {
     return conflicts;
+  }
+
+  ProducerConnections getProducerConnections() {
+    return producerConnections;
   }
 
   JoinBudget getJoinBudget() {

@@ -2,6 +2,7 @@ package io.verdict.server.group;
 
 import com.google.common.base.Ascii;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
@@ -12,6 +13,7 @@ import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.group.RequestValidator.Topic;
 import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,26 +45,73 @@ final class TransactionalOffsetHandler {
   }
 
   void commitOffsets(KafkaRequest request, TxnOffsetCommitRequestData data) {
-    ClientContext client = ClientContext.fromRequest(request);
-    RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
+    RequestValidator validator =
+        new RequestValidator(loop.getContext(), request.getConnection().getPrincipal());
     if (loop.getContext().authorizer().isReady()
         && !validator.isAllowed(
             Operation.WRITE, ResourceType.TRANSACTIONAL_ID, data.transactionalId())) {
-      request.sendResponse(
-          TxnOffsetCommitRequest.getErrorResponse(
-              data, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
+      sendError(request, data, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
       return;
     }
+    if (!request.isProtocolV1Write()) {
+      commitKafkaOffsets(request, data, data.producerEpoch(), coordinator -> {});
+    } else if (request.getConnection().isLibrdkafka()) {
+      commitToCurrentTransaction(request, data);
+    } else {
+      sendError(request, data, Errors.UNSUPPORTED_VERSION);
+    }
+  }
+
+  /** The check of the connection follows the read, so it covers every commit that the read saw. */
+  private void commitToCurrentTransaction(KafkaRequest request, TxnOffsetCommitRequestData data) {
+    RequestOrder order =
+        request.getConnection().getSendTime().getProvenOrder(Bound::monotonicNanos);
+    loop.getCurrentTransactions()
+        .readTransaction(
+            KafkaProducerId.decodeId(data.producerId()),
+            current -> {
+              if (current == null) {
+                sendError(request, data, Errors.COORDINATOR_NOT_AVAILABLE);
+              } else if (!current.isOpen()) {
+                sendError(request, data, Errors.TRANSACTION_ABORTABLE);
+              } else {
+                commitKafkaOffsets(
+                    request,
+                    data,
+                    current.sequence(),
+                    coordinator -> {
+                      if (!coordinator
+                              .getProducerConnections()
+                              .recordRequest(data.producerId(), order)
+                          && current.sequence() > 0) {
+                        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+                      }
+                    });
+              }
+            });
+  }
+
+  private void commitKafkaOffsets(
+      KafkaRequest request,
+      TxnOffsetCommitRequestData data,
+      long sequence,
+      Consumer<PartitionCoordinator> precondition) {
     KafkaProducerId producer = KafkaProducerId.decodeId(data.producerId());
     int shardCount =
         Objects.requireNonNull(loop.getContext().cluster().getDescription()).shardCount();
     commitOffsets(
-        client,
+        ClientContext.fromRequest(request),
         data,
-        producer.toTransactionId(data.producerEpoch(), shardCount),
+        producer.toTransactionId(sequence, shardCount),
         producer.getTimeoutMillis(),
         request.isValidTransactionTimeout(producer.timeoutSeconds()),
+        precondition,
         response -> sendResponse(request, response));
+  }
+
+  private static void sendError(
+      KafkaRequest request, TxnOffsetCommitRequestData data, Errors error) {
+    sendResponse(request, TxnOffsetCommitRequest.getErrorResponse(data, error));
   }
 
   private static void sendResponse(KafkaRequest request, TxnOffsetCommitResponseData response) {
@@ -101,6 +150,7 @@ final class TransactionalOffsetHandler {
         request.timeoutMillis(),
         request.timeoutMillis() >= 0
             && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
+        coordinator -> {},
         sink);
   }
 
@@ -110,6 +160,7 @@ final class TransactionalOffsetHandler {
       TransactionId transactionId,
       int timeoutMillis,
       boolean isValidTimeout,
+      Consumer<PartitionCoordinator> precondition,
       Consumer<TxnOffsetCommitResponseData> sink) {
     RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
     Errors refusal =
@@ -142,7 +193,10 @@ final class TransactionalOffsetHandler {
                 transactionId,
                 timeoutMillis,
                 client.principalName(),
-                groups -> groups.commitTransactionalOffset(client, data),
+                groups -> {
+                  precondition.accept(coordinator);
+                  return groups.commitTransactionalOffset(client, data);
+                },
                 result));
   }
 

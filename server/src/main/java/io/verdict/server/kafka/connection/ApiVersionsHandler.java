@@ -14,7 +14,6 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
   private static final String TRANSACTION_FEATURE = "transaction.version";
 
   private static final short TRANSACTION_VERSION = 2;
-  private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
 
   private final KafkaLoop loop;
 
@@ -24,7 +23,10 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, ApiVersionsRequestData data) {
-    request.getConnection().setJavaClient(data.clientSoftwareName().equals(JAVA_CLIENT_NAME));
+    request
+        .getConnection()
+        .setLibrary(
+            ClientLibrary.identifyLibrary(data.clientSoftwareName(), data.clientSoftwareVersion()));
     ApiVersionsResponseData response = createResponse().setFinalizedFeaturesEpoch(0);
     response
         .supportedFeatures()

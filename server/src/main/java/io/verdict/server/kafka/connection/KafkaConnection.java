@@ -54,7 +54,7 @@ public final class KafkaConnection {
   private final Map<Class<?>, ConnectionAttachment> attachments = new LinkedHashMap<>();
   private @Nullable ClientAuthentication authentication;
   private @Nullable EndTxnRequestData lastEndTxn;
-  private boolean isJavaClient;
+  private ClientLibrary library = ClientLibrary.OTHER;
   private boolean hasRecentActivity;
   private boolean isProcessing;
   private boolean isClosed;
@@ -167,13 +167,16 @@ public final class KafkaConnection {
     return type.cast(attachments.computeIfAbsent(type, key -> factory.get()));
   }
 
-  /** Returns whether the client named Apache Kafka's Java library in its ApiVersions request. */
   public boolean isJavaClient() {
-    return isJavaClient;
+    return library == ClientLibrary.JAVA;
   }
 
-  void setJavaClient(boolean isJavaClient) {
-    this.isJavaClient = isJavaClient;
+  public boolean isLibrdkafka() {
+    return library == ClientLibrary.LIBRDKAFKA;
+  }
+
+  void setLibrary(ClientLibrary library) {
+    this.library = library;
   }
 
   /** Returns whether {@code endTxn} repeats the previous EndTxn of this connection. */

@@ -7,6 +7,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.kafka.transaction.CurrentTransactionReader;
 import io.verdict.server.kafka.transaction.ShardClient;
 import io.verdict.server.kafka.transaction.TransactionCoordinators;
 import io.verdict.server.runtime.LoopContext;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaLoop {
   public final NodeResources node;
   public final ShardClient shards;
+  public final CurrentTransactionReader currentTransactions;
   final PauseDetector pauses;
   public final TransactionCoordinators coordinators;
 
@@ -48,6 +50,7 @@ public final class KafkaLoop {
       outboxes.add(new ArrayList<>());
     }
     this.shards = new ShardClient(context);
+    this.currentTransactions = new CurrentTransactionReader(context.loop(), shards);
     this.coordinators = new TransactionCoordinators(context.cluster().getMetadata());
     this.pauses = new PauseDetector(context);
     registerHandler(ApiKeys.API_VERSIONS, 0, 4, new ApiVersionsHandler(this));

@@ -53,12 +53,27 @@ public final class KafkaRequest {
   /**
    * Returns the code that tells this client of {@code error}. Kafka Streams stops on
    * TRANSACTION_ABORTABLE and recovers only from fencing, which other applications treat as fatal.
+   * librdkafka recovers from UNKNOWN_PRODUCER_ID by an abort and a new epoch.
    */
   public short encodeTransactionError(Errors error) {
-    return error == Errors.TRANSACTION_ABORTABLE
-            && STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find()
+    if (error != Errors.TRANSACTION_ABORTABLE) {
+      return error.code();
+    }
+    if (isProtocolV1Write()) {
+      return Errors.UNKNOWN_PRODUCER_ID.code();
+    }
+    return STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find()
         ? Errors.INVALID_PRODUCER_EPOCH.code()
         : error.code();
+  }
+
+  /** Returns whether this is a write whose version does not name its transaction. */
+  public boolean isProtocolV1Write() {
+    return switch (header.apiKey()) {
+      case PRODUCE -> getVersion() < 12;
+      case TXN_OFFSET_COMMIT -> getVersion() < 5;
+      default -> false;
+    };
   }
 
   public int getSizeBytes() {

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -124,6 +126,13 @@ public final class RequestGuard {
                         ALTER_CONFIGS, resource.resourceType(), resource.resourceName())));
     addRule(new FindCoordinatorRequestData(), RequestGuard::checkCoordinatorKeys);
     addRule(new InitProducerIdRequestData(), RequestGuard::checkProducer);
+    addRule(
+        new AddPartitionsToTxnRequestData(),
+        (guard, data) ->
+            guard.checkResource(WRITE, TRANSACTIONAL_ID, data.v3AndBelowTransactionalId()));
+    addRule(
+        new AddOffsetsToTxnRequestData(),
+        (guard, data) -> guard.checkResource(WRITE, TRANSACTIONAL_ID, data.transactionalId()));
     addRule(
         new EndTxnRequestData(),
         (guard, data) -> guard.checkResource(WRITE, TRANSACTIONAL_ID, data.transactionalId()));

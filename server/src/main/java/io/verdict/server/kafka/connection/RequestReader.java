@@ -47,7 +47,12 @@ public final class RequestReader extends ByteBufferAccessor {
   ApiMessage readBody(RequestHeader header) {
     switch (header.apiKey()) {
       // Only the first array, of topics, is hashed.
-      case PRODUCE, OFFSET_FOR_LEADER_EPOCH, OFFSET_DELETE, DESCRIBE_PRODUCERS, DELETE_RECORDS ->
+      case PRODUCE,
+          ADD_PARTITIONS_TO_TXN,
+          OFFSET_FOR_LEADER_EPOCH,
+          OFFSET_DELETE,
+          DESCRIBE_PRODUCERS,
+          DELETE_RECORDS ->
           maxNextArrayLength = MAX_HASHED_COUNT;
       case JOIN_GROUP,
           DELETE_GROUPS,

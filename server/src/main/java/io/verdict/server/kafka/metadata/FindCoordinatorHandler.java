@@ -4,6 +4,7 @@ import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.ClientLibrary;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -14,10 +15,6 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /** Names the broker for a group or a transactional id. Any broker can serve the latter. */
 public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorRequestData> {
-  public static final String V1_REFUSAL =
-      "This client uses transaction protocol V1. Verdict requires V2 (KIP-890), as in the Java"
-          + " client 4.0 or later";
-
   private static final int FIRST_BATCHED_VERSION = 4;
   private static final ThrottledLog REFUSALS = new ThrottledLog(FindCoordinatorHandler.class);
 
@@ -44,6 +41,7 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
 
       Coordinator result =
           data.keyType() == CoordinatorType.TRANSACTION.id()
+                  && !request.getConnection().isLibrdkafka()
               ? refuseProtocolV1(data.key())
               : findCoordinator(data.keyType(), data.key(), reachability);
       response
@@ -56,11 +54,13 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
     return response;
   }
 
-  /** Only V1 clients ask without a batch. librdkafka retries every other error code without end. */
+  /** Only V1 clients ask without a batch. Some retry every other error code without end. */
   private static Coordinator refuseProtocolV1(String transactionalId) {
     REFUSALS.logEvent(
-        () -> "Refused transactional.id '%.255s': %s".formatted(transactionalId, V1_REFUSAL));
-    return createError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, V1_REFUSAL);
+        () ->
+            "Refused transactional.id '%.255s': %s"
+                .formatted(transactionalId, ClientLibrary.V1_REFUSAL));
+    return createError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, ClientLibrary.V1_REFUSAL);
   }
 
   private Coordinator findCoordinator(byte keyType, String key, Reachability reachability) {

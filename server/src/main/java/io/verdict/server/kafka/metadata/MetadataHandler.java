@@ -52,8 +52,12 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         new MetadataResponseData()
             .setClusterId(getClusterId(loop))
             .setControllerId(selectAdminBroker(loop));
+    // A librdkafka producer never completes a TxnOffsetCommit once its cached coordinator has left
+    // the list. Its admin client, which calls every listed broker, names no topic.
+    boolean listsFailedBrokers =
+        request.getConnection().isLibrdkafka() && data.topics() != null && !data.topics().isEmpty();
     for (BrokerMetadata broker : metadata.getBrokers()) {
-      if (reachability.isReachable(broker.nodeId())) {
+      if (reachability.isReachable(broker.nodeId()) || listsFailedBrokers) {
         response
             .brokers()
             .add(

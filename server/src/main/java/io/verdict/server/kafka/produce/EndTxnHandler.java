@@ -1,13 +1,9 @@
 package io.verdict.server.kafka.produce;
 
-import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
-import io.verdict.protocol.transaction.Limits;
-import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.broker.Broker;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
@@ -27,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * become part of its next transaction. It sends them before any retry, so the first EndTxn gets a
  * retriable error. See journal/kafka-protocol.md.
  *
- * <p>Version 4 belongs to protocol V1, whose clients cannot write. It comes from a process that
- * ends another one's transaction, as Flink does at recovery, and so has no records to overtake.
+ * <p>Version 4 comes from a Java process that ends another one's transaction, as Flink does at
+ * recovery, and so has no records to overtake.
  */
 final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
-  private static final int FIRST_TRANSACTION_V2_VERSION = 5;
+  private static final int RESUMING_VERSION = 4;
 
   /** Kafka's epoch has 15 bits, so the transaction with this one is followed by a new epoch. */
   private static final short LAST_KAFKA_EPOCH = Short.MAX_VALUE - 1;
@@ -40,53 +36,53 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   private static final long UNAVAILABLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final KafkaLoop loop;
+  private final TransactionV1Handler protocolV1;
 
-  EndTxnHandler(KafkaLoop loop) {
+  EndTxnHandler(KafkaLoop loop, TransactionV1Handler protocolV1) {
     this.loop = loop;
+    this.protocolV1 = protocolV1;
   }
 
   @Override
   public void handleRequest(KafkaRequest request, EndTxnRequestData data) {
-    Broker broker = loop.getBroker();
-    int shardCount = loop.shards.getShardCount();
-    TransactionId id =
-        KafkaProducerId.decodeId(data.producerId())
-            .toTransactionId(data.producerEpoch(), shardCount);
-    if (broker == null || loop.coordinators.shouldRedirect(loop.getContext().identity().nodeId())) {
+    if (request.getVersion() < RESUMING_VERSION
+        || (isResumed(request) && request.getConnection().isLibrdkafka())) {
+      protocolV1.endTransaction(request, data);
+    } else if (!CoordinatorRequests.isCoordinator(loop)) {
       sendError(request, Errors.NOT_COORDINATOR);
-    } else if (!Limits.isValidKey(data.transactionalId())
-        || id.shard() != Shards.getHomeShard(data.transactionalId(), shardCount)) {
-      sendError(request, Errors.INVALID_PRODUCER_ID_MAPPING);
     } else if (!isResumed(request)
         && loop.node.isEndTxnRetryRequired()
         && !request.getConnection().recordEndTxn(data)) {
       sendError(request, Errors.CONCURRENT_TRANSACTIONS);
     } else {
-      broker
-          .getWriteHandler()
-          .checkTransaction(
-              id,
-              request.getConnection().getPrincipal(),
-              error -> decideTransaction(request, data, id, error));
+      decideTransaction(request, data);
     }
   }
 
-  private void decideTransaction(
-      KafkaRequest request, EndTxnRequestData data, TransactionId id, ErrorCode checkResult) {
-    // A fenced epoch can commit nothing more, but this transaction may have committed before.
-    if (checkResult == ErrorCode.NONE || checkResult == ErrorCode.PRODUCER_FENCED) {
-      loop.shards.decideTransaction(
-          id, data.committed(), status -> handleStatus(request, data, status));
-    } else {
-      sendError(request, convertError(checkResult));
-    }
+  private void decideTransaction(KafkaRequest request, EndTxnRequestData data) {
+    TransactionId id =
+        KafkaProducerId.decodeId(data.producerId())
+            .toTransactionId(data.producerEpoch(), loop.shards.getShardCount());
+    CoordinatorRequests.checkOwner(
+        loop,
+        request,
+        data.transactionalId(),
+        id,
+        error -> {
+          if (error == Errors.NONE) {
+            loop.shards.decideTransaction(
+                id, data.committed(), status -> handleStatus(request, data, status));
+          } else {
+            sendError(request, error);
+          }
+        });
   }
 
   private void handleStatus(
       KafkaRequest request, EndTxnRequestData data, @Nullable TransactionStatus status) {
     Decision decision = status == null ? null : status.decision();
     if (decision == null) {
-      sendError(request, convertError(status == null ? ErrorCode.TIMED_OUT : status.error()));
+      sendError(request, CoordinatorRequests.convertFailure(status));
     } else if (decision.isCommitted() && !data.committed()) {
       sendError(request, Errors.INVALID_TXN_STATE);
     } else if (isResumed(request)) {
@@ -103,7 +99,7 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   }
 
   private static boolean isResumed(KafkaRequest request) {
-    return request.getVersion() < FIRST_TRANSACTION_V2_VERSION;
+    return request.getVersion() == RESUMING_VERSION;
   }
 
   /** The response cannot carry a next epoch, so the client must initialize before it continues. */
@@ -155,14 +151,6 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
     KafkaProducerId previous = KafkaProducerId.decodeId(data.producerId());
     InitProducerIdHandler.openEpoch(
         loop, request, data.transactionalId(), previous, previous.timeoutSeconds(), callback);
-  }
-
-  private static Errors convertError(ErrorCode error) {
-    return switch (error) {
-      case UNKNOWN_PRODUCER, INVALID_REQUEST -> Errors.INVALID_PRODUCER_ID_MAPPING;
-      case NOT_AUTHORIZED -> Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
-      default -> Errors.COORDINATOR_NOT_AVAILABLE;
-    };
   }
 
   private static void sendNextEpoch(KafkaRequest request, long producerId, int kafkaEpoch) {

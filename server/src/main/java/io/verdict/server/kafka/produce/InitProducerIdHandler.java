@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /** Issues producer ids. A transactional one is a new epoch in the state log. */
 final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestData> {
-  /** Every client of transaction protocol V2 has it, so an earlier version fences nobody. */
-  private static final int FIRST_TRANSACTIONAL_VERSION = 5;
+  /** Every client of transaction protocol V2 has it, so a client that is refused fences nobody. */
+  private static final int FIRST_TRANSACTION_V2_VERSION = 5;
 
   private static final ThrottledLog REFUSALS = new ThrottledLog(InitProducerIdHandler.class);
   private static final Logger LOG = LoggerFactory.getLogger(InitProducerIdHandler.class);
@@ -41,7 +41,8 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
       // 63 random bits are unique enough, and need no quorum.
       long producerId = loop.getEventLoop().getRandom().nextLong() >>> 1;
       request.sendResponse(new InitProducerIdResponseData().setProducerId(producerId));
-    } else if (request.getVersion() < FIRST_TRANSACTIONAL_VERSION) {
+    } else if (request.getVersion() < FIRST_TRANSACTION_V2_VERSION
+        && !request.getConnection().isLibrdkafka()) {
       request.sendResponse(createResponse(Errors.UNSUPPORTED_VERSION, -1));
     } else if (!Limits.isValidKey(transactionalId)) {
       request.sendResponse(createResponse(Errors.INVALID_REQUEST, -1));

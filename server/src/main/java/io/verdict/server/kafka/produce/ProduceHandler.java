@@ -13,10 +13,11 @@ import io.verdict.server.broker.WriteCallback;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.ClientLibrary;
+import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
-import io.verdict.server.kafka.metadata.FindCoordinatorHandler;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -33,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** Appends the batches of plain, idempotent and transactional producers on a majority. */
 final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
-  private static final int FIRST_TRANSACTION_V2_VERSION = 12;
 
   private final KafkaLoop loop;
 
@@ -43,6 +43,15 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
   }
 
+  /** A batch, and what its partition's loop needs to know about its request. */
+  private record Write(
+      int groupId,
+      byte[] batch,
+      @Nullable TransactionId transactionId,
+      String principal,
+      boolean isJavaClient,
+      boolean isProtocolV1) {}
+
   ProduceHandler(KafkaLoop loop) {
     this.loop = loop;
   }
@@ -51,8 +60,6 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   public void handleRequest(KafkaRequest request, ProduceRequestData data) {
     ProduceResponseData response = new ProduceResponseData();
     PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));
-    String principal = request.getConnection().getPrincipal();
-    boolean isJavaClient = request.getConnection().isJavaClient();
     for (TopicProduceData topic : data.topicData()) {
       TopicProduceResponse topicResponse =
           new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -69,10 +76,16 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         Result refusal = findRefusal(request, data, key, groupId, batch);
         if (refusal != null) {
           callback.accept(refusal);
+        } else if (!RecordBatches.isTransactional(batch)) {
+          submitBatch(request, groupId, batch, null, callback);
+        } else if (request.isProtocolV1Write()) {
+          submitToCurrentTransaction(request, groupId, batch, callback);
         } else {
-          loop.callGroupLoop(
+          submitBatch(
+              request,
               groupId,
-              (owner, reply) -> appendBatch(owner, groupId, batch, principal, isJavaClient, reply),
+              batch,
+              getTransactionId(batch, RecordBatches.getProducerEpoch(batch)),
               callback);
         }
       }
@@ -103,15 +116,14 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       return new Result(key.getUnknownError(loop.getMetadata()), null);
     }
     boolean isTransactional = RecordBatches.isTransactional(batch);
-    if (isTransactional && request.getVersion() < FIRST_TRANSACTION_V2_VERSION) {
-      return new Result(Errors.UNSUPPORTED_VERSION, FindCoordinatorHandler.V1_REFUSAL);
+    if (isTransactional && request.isProtocolV1Write() && !request.getConnection().isLibrdkafka()) {
+      return new Result(Errors.UNSUPPORTED_VERSION, ClientLibrary.V1_REFUSAL);
     }
     if (isTransactional && data.transactionalId() == null) {
       return new Result(Errors.INVALID_RECORD, "A transactional batch needs a transactional id");
     }
     if (isTransactional
-        && !request.isValidTransactionTimeout(
-            KafkaProducerId.decodeId(RecordBatches.getProducerId(batch)).timeoutSeconds())) {
+        && !request.isValidTransactionTimeout(getProducer(batch).timeoutSeconds())) {
       return new Result(
           Errors.INVALID_TRANSACTION_TIMEOUT,
           "transaction.timeout.ms exceeds the partition leader's transaction.max.timeout.ms");
@@ -119,13 +131,74 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     return null;
   }
 
-  private static void appendBatch(
-      KafkaLoop owner,
+  private static KafkaProducerId getProducer(byte[] batch) {
+    return KafkaProducerId.decodeId(RecordBatches.getProducerId(batch));
+  }
+
+  private TransactionId getTransactionId(byte[] batch, long sequence) {
+    return getProducer(batch).toTransactionId(sequence, loop.shards.getShardCount());
+  }
+
+  /**
+   * Every batch of the epoch's earlier transactions was acknowledged, so its partition recognizes a
+   * delayed copy as a duplicate. Only a recreated partition would not.
+   */
+  private void submitToCurrentTransaction(
+      KafkaRequest request, int groupId, byte[] batch, Consumer<Result> callback) {
+    loop.currentTransactions.readTransaction(
+        getProducer(batch),
+        current -> {
+          if (current == null) {
+            // This broker may be the isolated one, and only this error makes a client look
+            // elsewhere.
+            callback.accept(
+                new Result(
+                    Errors.NOT_LEADER_OR_FOLLOWER, "The transaction state log is unavailable"));
+          } else if (!current.isOpen()) {
+            callback.accept(new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended"));
+          } else if (current.sequence() > 0
+              && request.getConnection().getSendTime().mayPrecedePartition(groupId)) {
+            callback.accept(
+                new Result(
+                    Errors.NOT_ENOUGH_REPLICAS, "The batch may be older than its partition"));
+          } else {
+            submitBatch(
+                request,
+                groupId,
+                batch,
+                getTransactionId(batch, current.sequence()),
+                result ->
+                    callback.accept(
+                        // librdkafka treats a gap, which a recreated topic causes, as fatal.
+                        result.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                            ? new Result(
+                                Errors.TRANSACTION_ABORTABLE, "An earlier batch is missing")
+                            : result));
+          }
+        });
+  }
+
+  private void submitBatch(
+      KafkaRequest request,
       int groupId,
       byte[] batch,
-      String principal,
-      boolean isJavaClient,
+      @Nullable TransactionId id,
       Consumer<Result> callback) {
+    KafkaConnection connection = request.getConnection();
+    Write write =
+        new Write(
+            groupId,
+            batch,
+            id,
+            connection.getPrincipal(),
+            connection.isJavaClient(),
+            request.isProtocolV1Write());
+    loop.callGroupLoop(groupId, (owner, reply) -> appendBatch(owner, write, reply), callback);
+  }
+
+  private static void appendBatch(KafkaLoop owner, Write write, Consumer<Result> callback) {
+    int groupId = write.groupId();
+    byte[] batch = write.batch();
     Broker broker = owner.getBroker();
     if (broker == null) {
       callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
@@ -140,21 +213,31 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
                   ? new Result(Errors.NONE, null, baseOffset, startOffset)
                   : convertError(owner, groupId, batch, error));
         };
-    if (!RecordBatches.isTransactional(batch)) {
+    TransactionId id = write.transactionId();
+    if (id == null) {
       broker
           .getWriteHandler()
-          .appendKafkaBatch(groupId, batch, /* recoversFromGap= */ isJavaClient, onWrite);
-      return;
-    }
-    KafkaProducerId producer = KafkaProducerId.decodeId(RecordBatches.getProducerId(batch));
-    TransactionId id =
-        producer.toTransactionId(
-            RecordBatches.getProducerEpoch(batch), owner.shards.getShardCount());
-    if (owner.shards.hasQuorum(id.shard())) {
+          .appendKafkaBatch(groupId, batch, /* recoversFromGap= */ write.isJavaClient(), onWrite);
+    } else if (write.isProtocolV1()) {
+      broker
+          .getWriteHandler()
+          .appendKafkaV1TransactionalBatch(
+              groupId,
+              id,
+              getProducer(batch).getTimeoutMillis(),
+              write.principal(),
+              batch,
+              onWrite);
+    } else if (owner.shards.hasQuorum(id.shard())) {
       broker
           .getWriteHandler()
           .appendKafkaTransactionalBatch(
-              groupId, id, producer.getTimeoutMillis(), principal, batch, onWrite);
+              groupId,
+              id,
+              getProducer(batch).getTimeoutMillis(),
+              write.principal(),
+              batch,
+              onWrite);
     } else if (Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
         != Errors.NONE) {
       // This broker may be the isolated one, and only this error makes a client look elsewhere.

@@ -70,9 +70,9 @@ public record KafkaProducerId(long producerId, int epoch, int timeoutSeconds) {
     return timeoutSeconds * 1_000;
   }
 
-  /** Returns the transaction that a request with this id and {@code kafkaEpoch} belongs to. */
-  public TransactionId toTransactionId(short kafkaEpoch, int shardCount) {
+  /** Takes Kafka's epoch under protocol V2, and the current transaction's sequence under V1. */
+  public TransactionId toTransactionId(long sequence, int shardCount) {
     return new TransactionId(
-        producerId, epoch, Shards.getHomeShard(producerId, shardCount), kafkaEpoch);
+        producerId, epoch, Shards.getHomeShard(producerId, shardCount), sequence);
   }
 }

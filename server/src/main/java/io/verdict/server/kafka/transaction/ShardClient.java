@@ -5,14 +5,18 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
+import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Shards;
@@ -70,6 +74,13 @@ public final class ShardClient {
                 new RequestKey(ProducerDescriptions.class, response.requestId()),
                 response.error(),
                 response));
+    dispatcher.register(
+        CurrentTransaction.class,
+        (connection, response) ->
+            handleResponse(
+                new RequestKey(CurrentTransaction.class, response.requestId()),
+                response.error(),
+                response));
     requests = RequestTable.createForLeaders(loop, cluster);
     loop.scheduleRepeating(cluster.getTiming().getRoundTripNanos(), this::expireWaiters);
   }
@@ -90,6 +101,29 @@ public final class ShardClient {
             ? new CommitTransaction(id, NO_PARTICIPANTS, null)
             : new AbortTransaction(id, NO_PARTICIPANTS, AbortReason.REQUESTED);
     addRequest(id, id.shard(), message, response -> callback.accept((TransactionStatus) response));
+  }
+
+  /** Proposes to commit a transaction that may have no record, and reports the log's outcome. */
+  public void commitEvenIfEmpty(TransactionId id, Consumer<@Nullable TransactionStatus> callback) {
+    addRequest(
+        id,
+        id.shard(),
+        new CommitEvenIfEmpty(id),
+        response -> callback.accept((TransactionStatus) response));
+  }
+
+  void getCurrentTransaction(
+      KafkaProducerId producer, Consumer<@Nullable CurrentTransaction> callback) {
+    if (cluster.getMetadata().getClusterVersion() < Versions.V2) {
+      callback.accept(null);
+      return;
+    }
+    long requestId = loop.getRandom().nextLong();
+    addRequest(
+        new RequestKey(CurrentTransaction.class, requestId),
+        Shards.getHomeShard(producer.producerId(), getShardCount()),
+        new GetCurrentTransaction(requestId, producer.producerId(), producer.epoch()),
+        response -> callback.accept((CurrentTransaction) response));
   }
 
   /**

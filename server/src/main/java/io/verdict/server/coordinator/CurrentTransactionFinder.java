@@ -1,0 +1,80 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.Objects;
+
+/**
+ * Numbers the transactions of Kafka's protocol V1, on the leader of their home shard. An aborted
+ * transaction stays the current one, so an epoch is a run of commits and at most one abort.
+ */
+record CurrentTransactionFinder(
+    ShardState state,
+    ShardStore store,
+    LeaderLog log,
+    TransactionManager transactions,
+    int maxPendingRequests) {
+  void handleRequest(Connection connection, GetCurrentTransaction request) {
+    ErrorCode error =
+        log.getWaitingTaskCount() + store.getPendingQueryCount() < maxPendingRequests
+            ? log.getResolutionError()
+            : ErrorCode.OVERLOADED;
+    if (error == ErrorCode.NONE) {
+      log.confirmLeadership(() -> reportTransaction(connection, request));
+    } else {
+      connection.send(CurrentTransaction.createEmpty(request, error));
+    }
+  }
+
+  private void reportTransaction(Connection connection, GetCurrentTransaction request) {
+    ProducerEpoch epoch = state.getOpenEpoch(request.producerId(), request.epoch());
+    if (epoch == null) {
+      connection.send(CurrentTransaction.createEmpty(request, ErrorCode.NONE));
+      return;
+    }
+    long lastSequence = epoch.getLastSequence();
+    if (lastSequence < 0) {
+      connection.send(describeOpenTransaction(request, 0));
+    } else if (epoch.isStored(lastSequence)) {
+      TransactionId lastId = createId(request, lastSequence);
+      store.runQuery(
+          schema -> schema.getStoredDecision(lastId),
+          decision -> connection.send(createResponse(request, lastSequence, decision)));
+    } else {
+      connection.send(
+          createResponse(
+              request, lastSequence, Objects.requireNonNull(epoch.getHeapDecision(lastSequence))));
+    }
+  }
+
+  private CurrentTransaction createResponse(
+      GetCurrentTransaction request, long lastSequence, Decision lastDecision) {
+    return lastDecision.isCommitted()
+        ? describeOpenTransaction(request, lastSequence + 1)
+        : new CurrentTransaction(
+            request.requestId(),
+            ErrorCode.NONE,
+            lastSequence,
+            /* isOpen= */ false,
+            // Every other reason comes from the producer, or from a partition with its records.
+            /* hasBegun= */ !lastDecision.isAbortedFor(AbortReason.RESOLVED));
+  }
+
+  private CurrentTransaction describeOpenTransaction(GetCurrentTransaction request, long sequence) {
+    return new CurrentTransaction(
+        request.requestId(),
+        ErrorCode.NONE,
+        sequence,
+        /* isOpen= */ true,
+        transactions.hasInquirer(createId(request, sequence)));
+  }
+
+  private TransactionId createId(GetCurrentTransaction request, long sequence) {
+    return new TransactionId(request.producerId(), request.epoch(), state.getShard(), sequence);
+  }
+}
