@@ -50,6 +50,9 @@ final class KafkaProtocolClient {
 
   boolean usesProtocolV1;
 
+  /** The number of connections that it has opened to transaction coordinators of protocol V1. */
+  int coordinatorConnectionCount;
+
   /** How long the network holds back the next request of an API. */
   Function<ApiKeys, Duration> requestDelay = apiKey -> Duration.ZERO;
 
@@ -112,14 +115,11 @@ final class KafkaProtocolClient {
   }
 
   void sendToNode(int nodeId, ApiMessage request, Callback callback) {
-    sendToNode(connectionsByNodeId, nodeId, request, callback);
+    sendToNode(/* isDedicated= */ false, nodeId, request, callback);
   }
 
-  private void sendToNode(
-      Map<Integer, KafkaClientConnection> connections,
-      int nodeId,
-      ApiMessage request,
-      Callback callback) {
+  private void sendToNode(boolean isDedicated, int nodeId, ApiMessage request, Callback callback) {
+    var connections = isDedicated ? coordinatorConnections : connectionsByNodeId;
     if (nodeId == NO_NODE) {
       getLoop().execute(() -> callback.onResponse(Errors.NETWORK_EXCEPTION, null));
       return;
@@ -128,6 +128,7 @@ final class KafkaProtocolClient {
     if (connection == null || connection.isClosed()) {
       connection = new KafkaClientConnection(this, cluster.nodes.get(nodeId).config.listener());
       connections.put(nodeId, connection);
+      coordinatorConnectionCount += isDedicated ? 1 : 0;
     }
     connection.sendRequest(
         request,
@@ -164,7 +165,7 @@ final class KafkaProtocolClient {
     if (nodeId != null) {
       boolean isDedicated = usesProtocolV1 && type == CoordinatorType.TRANSACTION;
       sendToNode(
-          isDedicated ? coordinatorConnections : connectionsByNodeId,
+          isDedicated,
           nodeId,
           request,
           (error, response) -> {

@@ -142,8 +142,8 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
     private int remainingRecordCount = context.random.nextInt(1, 4);
     private long offset = committedOffset;
 
-    /** Only then may the coordinator answer that it does not know the outcome. */
-    private boolean mayHaveLostConnection;
+    /** At the last add. Only on a later connection may the outcome be unknown. */
+    private int connectionCount;
 
     Transaction(Runnable onCompletion) {
       this.onCompletion = onCompletion;
@@ -167,6 +167,7 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
           request,
           (error, response) -> {
             checkResponse(error == Errors.NONE, request, error);
+            connectionCount = client.coordinatorConnectionCount;
             onSuccess.run();
           });
     }
@@ -231,7 +232,7 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
           request,
           (error, response) -> {
             if (error.exception() instanceof RetriableException) {
-              mayHaveLostConnection = true;
+
               boolean isAbandoned = response == null && context.drawEvent(ABANDONMENT_PROBABILITY);
               if (isCommit && isAbandoned) {
                 checkout.recordUnknownCommit();
@@ -251,7 +252,7 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
               openEpoch(() -> checkCommittedOffset(onCompletion));
             } else {
               checkResponse(
-                  mayHaveLostConnection
+                  client.coordinatorConnectionCount > connectionCount
                       && (error == Errors.PRODUCER_FENCED || error == Errors.INVALID_TXN_STATE),
                   request,
                   error);
