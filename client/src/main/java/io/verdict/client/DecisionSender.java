@@ -2,6 +2,7 @@ package io.verdict.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
@@ -93,8 +94,14 @@ final class DecisionSender {
     }
   }
 
-  void resendAfterBackoff(Transaction transaction) {
-    view.retries.resendAfterBackoff(requireNonNull(requests.getRequest(transaction.id)));
+  /**
+   * After NOT_LEADER most requests wait for the new route, since resends would slow the election.
+   */
+  void receiveRefusal(Transaction transaction, ErrorCode error) {
+    RetryScheduler.Request request = requireNonNull(requests.getRequest(transaction.id));
+    if (error != ErrorCode.NOT_LEADER || view.resendBudget.tryAcquire(/* waitNanos= */ 0)) {
+      view.retries.resendAfterBackoff(request);
+    }
   }
 
   /** Ends the request of a transaction that the shard has answered. */
@@ -116,6 +123,7 @@ final class DecisionSender {
    */
   void recordResponseTime(Transaction transaction, long responseNanos, boolean wasResent) {
     view.retries.recordResponseTime(responseNanos, wasResent);
+    view.resendBudget.recordAnswer();
     CommitCall call = transaction.getCommitCall();
     if (call != null) {
       call.recordResponseTime(responseNanos);
@@ -150,17 +158,26 @@ final class DecisionSender {
     if (progress.votingWrites.isEmpty() || progress.abortSent) {
       return view.sendRequest(request.getGroupId(), request.message, cause);
     }
-    if (cause == RetryScheduler.Cause.TIMEOUT) {
-      progress.votingWrites.forEach(write -> writeSender.suspectPath(write.groupId));
-      view.probeLeaders(
-          IntStream.concat(
-                  IntStream.of(request.getGroupId()),
-                  progress.votingWrites.stream().mapToInt(write -> write.groupId))
-              .toArray());
+    return switch (cause) {
+      // The partitions' queues send the writes.
+      case START, RESET -> true;
+      // The partitions' leaders repeat their votes to the shard's new leader.
+      case ROUTE_CHANGE -> true;
+      case BACKOFF -> progress.votingWrites.stream().allMatch(writeSender::resendWrite);
+      case TIMEOUT -> resendOverdueWrites(request, progress.votingWrites);
+    };
+  }
+
+  private boolean resendOverdueWrites(RetryScheduler.Request request, List<Write> writes) {
+    view.probeLeaders(
+        IntStream.concat(
+                IntStream.of(request.getGroupId()),
+                writes.stream().mapToInt(write -> write.groupId))
+            .toArray());
+    if (view.resendBudget.tryAcquire(view.retries.getWaitNanos(request))) {
+      writes.forEach(write -> writeSender.suspectPath(write.groupId));
+      return writes.stream().allMatch(writeSender::resendWrite);
     }
-    // In the first two cases the partitions' queues send the writes.
-    return cause == RetryScheduler.Cause.START
-        || cause == RetryScheduler.Cause.RESET
-        || progress.votingWrites.stream().allMatch(writeSender::resendWrite);
+    return writes.stream().filter(writeSender::isOnFailedPath).allMatch(writeSender::resendWrite);
   }
 }

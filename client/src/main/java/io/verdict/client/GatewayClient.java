@@ -58,6 +58,7 @@ final class GatewayClient implements GatewayPool.Owner {
   /** Resends all of the producer's requests. */
   final RetryScheduler retries;
 
+  final ResendBudget resendBudget;
   final long maxLeaderConnections;
 
   private final EventLoop loop;
@@ -82,6 +83,7 @@ final class GatewayClient implements GatewayPool.Owner {
     retries =
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
     retries.setTransferTime(this::getTransferNanos);
+    resendBudget = new ResendBudget(loop, this::getTiming);
     pool = new GatewayPool(loop, config.getBootstrapAddresses(), this);
     timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
     pool.checkGateways();
@@ -115,7 +117,13 @@ final class GatewayClient implements GatewayPool.Owner {
   /** Returns the monotonic time until which {@link #hasQuorum} holds for a shard. */
   long getQuorumExpiryNanos(int shardGroupId) {
     return confirmationNanos[GroupIds.getShard(shardGroupId)]
-        + getMetadata().getTiming().getQuorumEvidenceNanos();
+        + getTiming().getEvidenceLifetimeNanos();
+  }
+
+  /** Returns the age of the oldest evidence of any shard. */
+  long getEvidenceAgeNanos() {
+    long oldestNanos = Arrays.stream(confirmationNanos).min().orElse(NEVER_CONFIRMED);
+    return loop.getMonotonicNanos() - oldestNanos;
   }
 
   /** Records that a shard had a quorum after the monotonic time {@code timeNanos}. */
@@ -281,7 +289,7 @@ final class GatewayClient implements GatewayPool.Owner {
     for (ShardEvidence evidence : status.shards()) {
       long ageNanos = MILLISECONDS.toNanos(evidence.quorumAgeMillis());
       recordQuorum(evidence.shard(), status.requestNanos() - ageNanos);
-      if (ageNanos < getMetadata().getTiming().getQuorumEvidenceNanos()) {
+      if (ageNanos < getTiming().getEvidenceLifetimeNanos()) {
         diskFullFlags[evidence.shard()] = evidence.diskFull();
       }
     }
@@ -300,9 +308,7 @@ final class GatewayClient implements GatewayPool.Owner {
   private boolean isProbeDue(Connection gateway) {
     ClientTiming timing = getTiming();
     long nowNanos = loop.getActiveNanos();
-    long oldestNanos = Arrays.stream(confirmationNanos).min().orElse(NEVER_CONFIRMED);
-    boolean needsEvidence =
-        loop.getMonotonicNanos() - oldestNanos > timing.getEvidenceRenewalNanos();
+    boolean needsEvidence = getEvidenceAgeNanos() > timing.getEvidenceRenewalNanos();
     long intervalNanos =
         needsEvidence ? timing.base().getRoundTripNanos() : timing.getGatewayProbeIntervalNanos();
     return nowNanos - lastProbeNanos >= intervalNanos

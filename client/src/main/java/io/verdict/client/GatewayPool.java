@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.codec.MalformedDataException;
@@ -204,8 +205,12 @@ final class GatewayPool {
     if (loop.getActiveNanos() - lastAttemptNanos < delayNanos) {
       return;
     }
+    // A gateway without a quorum may be cut off, and then its metadata may offer no other broker.
     boolean isServed =
-        active != null && !comparisons.isGatewaySilent() && owner.getMetadata().getVersion() > 0;
+        active != null
+            && active.showsQuorums
+            && !comparisons.isGatewaySilent()
+            && owner.getMetadata().getVersion() > 0;
     BrokerMetadata broker = drawBroker();
     if (broker != null && (isServed || attemptCount % 2 == 0)) {
       startAttempt(
@@ -277,6 +282,10 @@ final class GatewayPool {
 
     int nodeId = NodeIdentity.NO_NODE;
     long clientId;
+
+    /** Whether its latest status had current evidence for every shard. */
+    boolean showsQuorums;
+
     private boolean isClosed;
 
     Link(Address address, long lifetimeNanos) {
@@ -349,11 +358,19 @@ final class GatewayPool {
       }
       if (message instanceof GatewayStatus status && !isClosed) {
         comparisons.recordAnswer(PathComparisons.GATEWAY, status.requestNanos(), this == active);
+        // The first status may precede the gateway's first poll of the controllers.
+        showsQuorums = attempts.contains(this) || hasCurrentEvidence(status);
         if (attempts.remove(this)) {
           clientId = status.clientId();
           completeAttempt();
         }
       }
+    }
+
+    private boolean hasCurrentEvidence(GatewayStatus status) {
+      long maxAgeMillis = NANOSECONDS.toMillis(getTiming().getEvidenceRenewalNanos());
+      return status.shards().size() == requireNonNull(owner.getDescription()).shardCount()
+          && status.shards().stream().allMatch(shard -> shard.quorumAgeMillis() <= maxAgeMillis);
     }
 
     private void completeAttempt() {

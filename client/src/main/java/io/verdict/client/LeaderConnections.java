@@ -50,7 +50,7 @@ final class LeaderConnections {
   }
 
   /** Returns a working connection to a partition's leader, or null after starting to open one. */
-  @Nullable Connection findConnection(int groupId) {
+  @Nullable Connection findConnection(int groupId, long nowNanos) {
     ClusterMetadata metadata = view.getMetadata();
     PartitionMetadata partition = metadata.getPartition(groupId);
     if (++writeCount <= MIN_WRITE_COUNT
@@ -58,21 +58,37 @@ final class LeaderConnections {
         || (long) metadata.getBrokers().size() * view.getLoopCount() > maxConnectionCount) {
       return null;
     }
-    int nodeId = partition.leaderId();
-    int loopIndex = GroupIds.getLoopIndex(groupId, Math.max(1, loopCountsByNodeId.get(nodeId)));
-    long key = (long) nodeId << Integer.SIZE | loopIndex;
+    long key = getLinkKey(partition);
     Link link = links.get(key);
-    if (link != null && (link.isUsable || loop.getActiveNanos() < link.expiryNanos)) {
-      return link.isUsable ? link.connection : null;
+    if (link != null && link.isUsable) {
+      link.lastUseNanos = nowNanos;
+      return link.connection;
+    }
+    if (link != null && loop.getActiveNanos() < link.expiryNanos) {
+      return null;
     }
     if (link != null) {
       link.connection.close();
     }
-    BrokerMetadata broker = metadata.getBroker(nodeId);
+    BrokerMetadata broker = metadata.getBroker(partition.leaderId());
     if (broker != null && broker.alive()) {
-      links.put(key, new Link(broker, loopIndex));
+      links.put(key, new Link(broker, getLoopIndex(partition)));
     }
     return null;
+  }
+
+  /** Returns whether {@code connection} is still the working one to a partition's leader. */
+  boolean isUsable(int groupId, Connection connection) {
+    Link link = findUsableLink(groupId);
+    return link != null && link.connection.equals(connection);
+  }
+
+  /**
+   * Returns whether the loop of a partition's leader was sent a request after {@code timeNanos}.
+   */
+  boolean wasUsedAfter(int groupId, long timeNanos) {
+    Link link = findUsableLink(groupId);
+    return link != null && link.lastUseNanos > timeNanos;
   }
 
   /** Stops using a connection on which a write has timed out, until it answers a ping. */
@@ -90,9 +106,25 @@ final class LeaderConnections {
     links.clear();
   }
 
+  private @Nullable Link findUsableLink(int groupId) {
+    PartitionMetadata partition = view.getMetadata().getPartition(groupId);
+    Link link = partition == null ? null : links.get(getLinkKey(partition));
+    return link != null && link.isUsable ? link : null;
+  }
+
+  private long getLinkKey(PartitionMetadata partition) {
+    return (long) partition.leaderId() << Integer.SIZE | getLoopIndex(partition);
+  }
+
+  private int getLoopIndex(PartitionMetadata partition) {
+    return GroupIds.getLoopIndex(
+        partition.groupId(), Math.max(1, loopCountsByNodeId.get(partition.leaderId())));
+  }
+
   private final class Link implements ConnectionHandler {
     final Connection connection;
     boolean isUsable;
+    long lastUseNanos = Long.MIN_VALUE;
 
     /** The active time from which a new connection replaces this one. */
     long expiryNanos;

@@ -8,6 +8,7 @@ import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -142,21 +143,27 @@ final class ProducerSession implements GatewayClient.Listener {
   }
 
   private void reportQuorums() {
-    int unavailableCount = 0;
     for (int shard = 0; shard < shardCount; shard++) {
       int groupId = GroupIds.getShardGroupId(shard);
       registry.reportShard(
           shard, cluster.getQuorumExpiryNanos(groupId), cluster.isDiskFull(groupId));
-      if (!cluster.hasQuorum(groupId)) {
-        unavailableCount++;
-        if (opened.isDone()) {
-          registry.recordOutage(shard);
-        }
+      if (!cluster.hasQuorum(groupId) && opened.isDone()) {
+        registry.recordOutage(shard);
       }
     }
-    if (hasEpoch && cluster.getMetadata().getVersion() > 0 && unavailableCount == 0) {
+    if (!opened.isDone()
+        && hasEpoch
+        && cluster.getMetadata().getVersion() > 0
+        && canRenewEvidence()) {
       opened.complete(this);
     }
+  }
+
+  /** A gateway without producers polls nobody, so its first evidence may be about to expire. */
+  private boolean canRenewEvidence() {
+    ClientTiming timing = cluster.getTiming();
+    return cluster.getEvidenceAgeNanos()
+        < timing.getEvidenceLifetimeNanos() - timing.getEvidenceRenewalNanos();
   }
 
   private void receiveOpenResult(ErrorCode error) {

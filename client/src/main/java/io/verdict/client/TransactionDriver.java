@@ -127,7 +127,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       decisions.sendAbort(transaction, AbortReason.WRITE_FAILED);
     } else if (status.error() == ErrorCode.NONE || RetryScheduler.isRetriable(status.error())) {
       transaction.lastError = status.error();
-      decisions.resendAfterBackoff(transaction);
+      decisions.receiveRefusal(transaction, status.error());
     } else {
       // The shard will never accept this request; an earlier copy of it may still have committed.
       boolean wasAbort = transaction.progress.abortSent;
@@ -537,7 +537,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     return new TransactionTiming(view.getTiming().base());
   }
 
-  /** A write counts as a ping, so only transactions that stay open need one. */
+  /** A write counts as a ping, so only leaders that have had none for a while need one. */
   private void pingBrokers(List<Transaction> transactions, long nowNanos) {
     IntHashSet groupIds = new IntHashSet();
     TransactionId id = null;
@@ -549,10 +549,14 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
         id = transaction.id;
       }
     }
-    if (id != null) {
-      view.sendToLeaders(
-          groupIds.stream().mapToInt(Integer::intValue).toArray(),
-          new BrokerMessage.ProducerPing(id.producerId(), id.epoch()));
+    long idleSinceNanos = nowNanos - getTiming().getFirstPingNanos();
+    int[] idleGroupIds =
+        groupIds.stream()
+            .mapToInt(Integer::intValue)
+            .filter(groupId -> !writeSender.leaders.wasUsedAfter(groupId, idleSinceNanos))
+            .toArray();
+    if (id != null && idleGroupIds.length > 0) {
+      view.sendToLeaders(idleGroupIds, new BrokerMessage.ProducerPing(id.producerId(), id.epoch()));
     }
   }
 }

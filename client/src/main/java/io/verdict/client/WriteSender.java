@@ -25,7 +25,7 @@ final class WriteSender {
   private final GatewayClient view;
   private final Listener listener;
   private final RetryScheduler retries;
-  private final LeaderConnections leaders;
+  final LeaderConnections leaders;
 
   /**
    * Sequences continue across producer epochs, so a late response, which names no epoch, never
@@ -120,6 +120,11 @@ final class WriteSender {
     }
   }
 
+  /** Returns whether {@code write} left on a direct connection that is now suspended or closed. */
+  boolean isOnFailedPath(Write write) {
+    return write.connection != null && !leaders.isUsable(write.groupId, write.connection);
+  }
+
   /** Sends a partition's next writes through the gateway, because one of them has timed out. */
   void suspectPath(int groupId) {
     Queue queue = queueByGroup.get(groupId);
@@ -192,6 +197,10 @@ final class WriteSender {
           return true;
         }
         view.probeLeaders(groupId);
+        if (!isOnFailedPath(writes.getFirst())
+            && !view.resendBudget.tryAcquire(retries.getWaitNanos(this))) {
+          return true;
+        }
         suspectPath(groupId);
         firstUnsentSequence = 0;
       } else if (cause == RetryScheduler.Cause.BACKOFF) {
@@ -228,7 +237,7 @@ final class WriteSender {
       }
       long nowNanos = loop.getMonotonicNanos();
       if (nowNanos >= gatewayDeadlineNanos) {
-        leader = leaders.findConnection(groupId);
+        leader = leaders.findConnection(groupId, nowNanos);
         if (leader == null) {
           gatewayDeadlineNanos = nowNanos + view.getTiming().getInitialResendNanos();
         }
@@ -254,6 +263,7 @@ final class WriteSender {
       } else {
         leader.send(request);
       }
+      write.connection = leader;
       write.sendCount++;
       firstUnsentSequence = Math.max(firstUnsentSequence, write.sequence + 1);
       return true;

@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,10 @@ final class ScriptedCluster implements ConnectionHandler {
   private final Map<WriteId, Long> baseOffsets = new HashMap<>();
   private final Map<TransactionId, long[]> votedOffsets = new HashMap<>();
   private final Set<Connection> producers = new LinkedHashSet<>();
+
+  /** As the brokers do, it repeats the votes of unanswered commits after an election. */
+  private final Map<TransactionId, Runnable> retainedVotes = new LinkedHashMap<>();
+
   private long announcedTerm = 1;
   private int epoch = -1;
   private int nextGroupId = GroupIds.FIRST_PARTITION;
@@ -231,12 +236,17 @@ final class ScriptedCluster implements ConnectionHandler {
     offsets[part.index()] = response.baseOffset();
     if (Arrays.stream(parts).allMatch(Objects::nonNull)) {
       votes.remove(id);
-      receiveRequest(
-          status -> {
-            producer.send(new WritesAcknowledged(id, offsets));
-            producer.send(status);
-          },
-          MessageCodec.INSTANCE.decode(parts[0].commitRequest()));
+      Runnable requestCommit =
+          () ->
+              receiveRequest(
+                  status -> {
+                    retainedVotes.remove(id);
+                    producer.send(new WritesAcknowledged(id, offsets));
+                    producer.send(status);
+                  },
+                  MessageCodec.INSTANCE.decode(parts[0].commitRequest()));
+      retainedVotes.put(id, requestCommit);
+      requestCommit.run();
     }
   }
 
@@ -310,6 +320,9 @@ final class ScriptedCluster implements ConnectionHandler {
       if (announcedTerm != term) {
         producer.send(new RoutesChanged(IntStream.rangeClosed(1, SHARD_COUNT).toArray()));
       }
+    }
+    if (announcedTerm != term) {
+      List.copyOf(retainedVotes.values()).forEach(Runnable::run);
     }
     announcedTerm = term;
   }

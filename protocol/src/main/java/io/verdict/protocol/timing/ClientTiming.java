@@ -19,6 +19,11 @@ public record ClientTiming(Timing base) {
     return 4 * base.getDurableResponseNanos();
   }
 
+  /** Returns the wait after which no budget withholds a resend, so that its call can succeed. */
+  public long getUnconditionalResendNanos() {
+    return PromiseLimits.COMMIT_NANOS / 3;
+  }
+
   /** Returns the interval of a producer's checks of its gateways. */
   public long getGatewayCheckNanos() {
     return base.getResponseNanos() / 4;
@@ -43,6 +48,14 @@ public record ClientTiming(Timing base) {
   /** Returns the interval at which a gateway renews its evidence of the shards' quorums. */
   public long getEvidencePollNanos() {
     return base.getResponseNanos();
+  }
+
+  /**
+   * Returns for how long a producer accepts evidence of a quorum. An acknowledgement can reach a
+   * leader after the quorum is lost, so it is one round trip below the promised limit.
+   */
+  public long getEvidenceLifetimeNanos() {
+    return base.getQuorumEvidenceNanos() - base.getRoundTripNanos();
   }
 
   /** Returns the age at which a producer renews its evidence, whose rest must span an election. */

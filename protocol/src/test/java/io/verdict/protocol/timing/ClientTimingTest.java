@@ -27,7 +27,7 @@ class ClientTimingTest {
 
     assertThat(timing.getStandingQueueNanos()).isGreaterThan(2 * base.getDiskStallNanos());
     // Evidence that is about to be renewed still spans the detection of a failure and two fsyncs.
-    assertThat(base.getQuorumEvidenceNanos() - timing.getEvidenceRenewalNanos())
+    assertThat(timing.getEvidenceLifetimeNanos() - timing.getEvidenceRenewalNanos())
         .isGreaterThan(3 * base.getDurableResponseNanos());
   }
 }

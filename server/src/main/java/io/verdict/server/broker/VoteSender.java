@@ -13,6 +13,7 @@ import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
@@ -20,6 +21,7 @@ import io.verdict.server.runtime.PacedSender;
 import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +31,32 @@ import org.jspecify.annotations.Nullable;
 final class VoteSender implements ClusterView.Listener {
   private static final int MAX_RETAINED_VOTES = 100_000;
 
-  private record SentVote(int groupId, WriteVote vote, long tick) {}
+  private static final long UNDECIDED = Long.MAX_VALUE;
+
+  private static final class SentVote {
+    final int groupId;
+    final WriteVote vote;
+    final long sendTick;
+
+    /** The tick at which the partition was first seen to have the outcome. */
+    long decisionTick = UNDECIDED;
+
+    SentVote(int groupId, WriteVote vote, long sendTick) {
+      this.groupId = groupId;
+      this.vote = vote;
+      this.sendTick = sendTick;
+    }
+  }
 
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> getPartition;
   private final PacedSender sender;
   private final ShardPacketBudget budget;
 
-  /** Kept until they are decided, so that a shard's new leader need not wait for producers. */
+  /** Repeated to a shard's new leader. Producers rely on that, and resend only after a timeout. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
 
+  private final Long2LongHashMap lastDecisionTickByShard = new Long2LongHashMap(-1);
   private long tickCount;
 
   VoteSender(LoopContext context, IntFunction<@Nullable Partition> getPartition) {
@@ -80,8 +98,8 @@ final class VoteSender implements ClusterView.Listener {
   public void onRouteChange(int groupId) {
     if (!GroupIds.isPartition(groupId)) {
       for (SentVote sent : sentVotes) {
-        if (getShardGroupId(sent.vote()) == groupId) {
-          sendVote(sent.vote());
+        if (getShardGroupId(sent.vote) == groupId) {
+          sendVote(sent.vote);
         }
       }
     }
@@ -105,20 +123,30 @@ final class VoteSender implements ClusterView.Listener {
   }
 
   /**
-   * A decided vote stays for one more tick: a producer whose answer was lost may resend its write
-   * before this node has heard of the shard's new leader.
+   * A leader can fail between pushing an outcome and answering the producer. So a decided vote
+   * stays until its shard has made decisions for at least one more tick, or its call has ended.
    */
   private void removeDecidedVotes() {
-    sentVotes.removeIf(sent -> sent.tick() < tickCount && !isUndecided(sent));
+    for (SentVote sent : sentVotes) {
+      if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
+        sent.decisionTick = tickCount;
+        lastDecisionTickByShard.put(sent.vote.transactionId().shard(), tickCount);
+      }
+    }
+    long expiredTick =
+        tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
+    sentVotes.removeIf(
+        sent ->
+            sent.sendTick < expiredTick
+                || sent.decisionTick
+                    < lastDecisionTickByShard.get(sent.vote.transactionId().shard()) - 1);
     tickCount++;
   }
 
   private boolean isUndecided(SentVote sent) {
-    Partition partition = getPartition.apply(sent.groupId());
+    Partition partition = getPartition.apply(sent.groupId);
     PartitionTransaction transaction =
-        partition == null
-            ? null
-            : partition.getState().findTransaction(sent.vote().transactionId());
+        partition == null ? null : partition.getState().findTransaction(sent.vote.transactionId());
     return transaction != null && transaction.status == PartitionTransaction.Status.OPEN;
   }
 
