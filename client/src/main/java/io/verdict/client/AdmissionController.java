@@ -7,15 +7,13 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Limits a producer's concurrent commit calls to each destination that has a standing queue. A
- * destination is a shard, or one event loop of a broker. The others have no limit, so a stall or a
- * failover refuses nothing. See journal/overload.md. The registry's lock guards it.
+ * Limits a producer's concurrent commit calls while they wait in a standing queue. If all calls are
+ * slow, one limit covers the producer. Otherwise only the slow destination has one: a shard, or one
+ * event loop of a broker. Without a standing queue there is no limit, so a stall or a failover
+ * refuses nothing. See journal/overload.md. The registry's lock guards it.
  */
 final class AdmissionController {
   static final int[] NO_DESTINATIONS = {};
-
-  /** The baseline averages over this many standing-queue periods, so an onset hardly moves it. */
-  private static final int BASELINE_PERIODS = 10;
 
   /** The most by which one response moves a limit. A larger step oscillates. */
   private static final double MAX_LIMIT_STEP = 0.5;
@@ -23,13 +21,18 @@ final class AdmissionController {
   private static final double ATTRIBUTION_FRACTION = 0.7;
   private static final int MIN_SLOW_RESPONSE_COUNT = 8;
   private static final int MEAN_SAMPLE_COUNT = 8;
-  private static final int MIN_LIMIT = 2;
+  private static final int MIN_DESTINATION_LIMIT = 2;
+
+  /** Where every call is slow the cause may be no queue, such as the network or cold code. */
+  private static final int MIN_PRODUCER_LIMIT = 32;
+
   private static final int RESTART_LIMIT = 8;
 
   /** A limit ends when it has refused nothing for this many standing-queue periods. */
   private static final int LIMIT_LIFETIME_PERIODS = 3;
 
   private static final class Window {
+    final int minLimit;
     int callCount;
     long meanResponseNanos;
 
@@ -38,20 +41,28 @@ final class AdmissionController {
 
     long firstSlowResponseNanos;
     double limit;
-    long limitExpiryNanos;
+    long limitExpiryNanos = Long.MIN_VALUE;
+
+    Window(int minLimit) {
+      this.minLimit = minLimit;
+    }
+
+    boolean isLimited(long nowNanos) {
+      return nowNanos < limitExpiryNanos;
+    }
   }
 
+  private final Window producerWindow = new Window(MIN_PRODUCER_LIMIT);
   private final Int2ObjectHashMap<Window> windows = new Int2ObjectHashMap<>();
   private final List<Window> limitedBrokerWindows = new ArrayList<>();
+  private final SurgeDetector surges = new SurgeDetector();
   private ClientTiming timing = new ClientTiming(Timing.DEFAULT);
 
-  /** The usual response time. Below a fixed target, a slow network would drive every limit down. */
-  private double baselineNanos;
+  /** The latest expiry of any limit. */
+  private long limitExpiryNanos = Long.MIN_VALUE;
 
-  private long lastResponseNanos;
-
-  /** Consecutive responses above the target at the lowest limit, which shows a new baseline. */
-  private int irreducibleResponseCount;
+  /** Until then a queue is taken for a temporary loss of capacity, and may be longer. */
+  private long slowdownDeadlineNanos = Long.MIN_VALUE;
 
   static int getShardDestination(int shard) {
     return -1 - shard;
@@ -59,6 +70,11 @@ final class AdmissionController {
 
   void setTiming(ClientTiming newTiming) {
     timing = newTiming;
+  }
+
+  /** Returns whether the whole producer is at its limit, which the caller must then enforce. */
+  boolean isProducerSaturated(long nowNanos) {
+    return isFull(producerWindow, nowNanos);
   }
 
   /** Returns whether {@code destination} is at its limit, which the caller must then enforce. */
@@ -75,16 +91,27 @@ final class AdmissionController {
 
   boolean hasBrokerLimit(long nowNanos) {
     if (!limitedBrokerWindows.isEmpty()) {
-      limitedBrokerWindows.removeIf(window -> nowNanos >= window.limitExpiryNanos);
+      limitedBrokerWindows.removeIf(window -> !window.isLimited(nowNanos));
     }
     return !limitedBrokerWindows.isEmpty();
   }
 
-  void addCall(int destination) {
+  void addCall(long nowNanos) {
+    producerWindow.callCount++;
+    surges.recordCall(nowNanos);
+    // Under a limit, the admitted calls no longer show the demand.
+    if (nowNanos >= limitExpiryNanos) {
+      slowdownDeadlineNanos =
+          surges.isSurging() ? nowNanos : nowNanos + timing.getMaxSlowdownNanos();
+    }
+  }
+
+  void addDestination(int destination) {
     getWindow(destination).callCount++;
   }
 
   void removeCall(int[] destinations) {
+    producerWindow.callCount--;
     for (int destination : destinations) {
       getWindow(destination).callCount--;
     }
@@ -95,9 +122,8 @@ final class AdmissionController {
    * destinations, so a slow one is attributed to those with nearly the highest mean.
    */
   void recordResponse(int[] destinations, long responseNanos, long nowNanos) {
-    updateBaseline(destinations, responseNanos, nowNanos);
-    double thresholdNanos = baselineNanos + timing.getQueueingThresholdNanos();
-
+    long thresholdNanos = getTargetNanos(nowNanos) + timing.base().getDiskStallNanos();
+    adjustLimit(producerWindow, responseNanos, nowNanos);
     long highestMeanNanos = 0;
     for (int destination : destinations) {
       Window window = getWindow(destination);
@@ -105,16 +131,30 @@ final class AdmissionController {
       if (window.meanResponseNanos <= thresholdNanos) {
         window.slowResponseCount = 0;
       }
-      if (nowNanos < window.limitExpiryNanos) {
-        adjustLimit(window, responseNanos);
-      }
+      adjustLimit(window, responseNanos, nowNanos);
       highestMeanNanos = Math.max(highestMeanNanos, window.meanResponseNanos);
     }
-    if (responseNanos > thresholdNanos) {
-      double minMeanNanos = Math.max(thresholdNanos, ATTRIBUTION_FRACTION * highestMeanNanos);
-      for (int destination : destinations) {
-        if (getWindow(destination).meanResponseNanos > minMeanNanos) {
-          recordSlowResponse(destination, responseNanos, nowNanos);
+    if (responseNanos <= getTargetNanos(nowNanos)) {
+      producerWindow.slowResponseCount = 0;
+    }
+    if (responseNanos <= thresholdNanos) {
+      return;
+    }
+    recordSlowResponse(producerWindow, responseNanos, nowNanos);
+    boolean areAllCallsSlow =
+        hasBeenSlowFor(producerWindow, timing.getStandingQueueNanos() / 2, nowNanos);
+    double minMeanNanos =
+        Math.max((double) thresholdNanos, ATTRIBUTION_FRACTION * highestMeanNanos);
+    for (int destination : destinations) {
+      Window window = getWindow(destination);
+      if (areAllCallsSlow && producerWindow.isLimited(nowNanos)) {
+        window.slowResponseCount = 0;
+      } else if (!areAllCallsSlow && window.meanResponseNanos > minMeanNanos) {
+        recordSlowResponse(window, responseNanos, nowNanos);
+        if (destination >= 0
+            && window.isLimited(nowNanos)
+            && !limitedBrokerWindows.contains(window)) {
+          limitedBrokerWindows.add(window);
         }
       }
     }
@@ -127,38 +167,12 @@ final class AdmissionController {
     renewLimit(window, nowNanos);
   }
 
-  /** Ignores the queue that a limit maintains, or the target would keep rising. */
-  private void updateBaseline(int[] destinations, long responseNanos, long nowNanos) {
-    long periodNanos = timing.getStandingQueueNanos();
-    double elapsedNanos = Math.min(nowNanos - lastResponseNanos, periodNanos);
-    lastResponseNanos = nowNanos;
-    boolean isLimited = false;
-    boolean isAtMinimum = false;
-    for (int destination : destinations) {
-      Window window = getWindow(destination);
-      if (nowNanos < window.limitExpiryNanos) {
-        isLimited = true;
-        isAtMinimum |= window.callCount <= MIN_LIMIT + 1 && window.limit < MIN_LIMIT + 1;
-      }
-    }
-    double sampleNanos = (double) Math.min(responseNanos, timing.getMaxUnqueuedCommitNanos());
-    if (!isLimited) {
-      baselineNanos +=
-          (sampleNanos - baselineNanos) * elapsedNanos / (BASELINE_PERIODS * periodNanos);
-    }
-    if (responseNanos <= getTargetNanos()) {
-      irreducibleResponseCount = 0;
-    } else if (isAtMinimum && ++irreducibleResponseCount >= MIN_SLOW_RESPONSE_COUNT) {
-      baselineNanos = Math.max(baselineNanos, sampleNanos);
-    }
-  }
-
   private Window getWindow(int destination) {
-    return windows.computeIfAbsent(destination, (int unused) -> new Window());
+    return windows.computeIfAbsent(destination, (int unused) -> new Window(MIN_DESTINATION_LIMIT));
   }
 
   private boolean isFull(Window window, long nowNanos) {
-    boolean isFull = nowNanos < window.limitExpiryNanos && window.callCount >= window.limit;
+    boolean isFull = window.isLimited(nowNanos) && window.callCount >= window.limit;
     if (isFull) {
       renewLimit(window, nowNanos);
     }
@@ -166,35 +180,45 @@ final class AdmissionController {
   }
 
   private void renewLimit(Window window, long nowNanos) {
-    window.limitExpiryNanos = nowNanos + LIMIT_LIFETIME_PERIODS * timing.getStandingQueueNanos();
+    limitExpiryNanos = nowNanos + LIMIT_LIFETIME_PERIODS * timing.getStandingQueueNanos();
+    window.limitExpiryNanos = limitExpiryNanos;
   }
 
-  private void adjustLimit(Window window, long responseNanos) {
-    double step = MAX_LIMIT_STEP * Math.max(-1, 1 - responseNanos / getTargetNanos());
+  private void adjustLimit(Window window, long responseNanos, long nowNanos) {
+    if (!window.isLimited(nowNanos)) {
+      return;
+    }
+    double step =
+        MAX_LIMIT_STEP * Math.max(-1, 1 - (double) responseNanos / getTargetNanos(nowNanos));
     // Until the calls have fallen to the limit, the previous decrease has had no effect.
     if (step > 0 || window.callCount <= window.limit + 1) {
-      window.limit = Math.max(MIN_LIMIT, window.limit + step);
+      window.limit = Math.max(window.minLimit, window.limit + step);
     }
   }
 
   /** The late responses of a stall arrive together, but those of a standing queue keep arriving. */
-  private void recordSlowResponse(int destination, long responseNanos, long nowNanos) {
-    Window window = getWindow(destination);
+  private void recordSlowResponse(Window window, long responseNanos, long nowNanos) {
     if (window.slowResponseCount++ == 0) {
       window.firstSlowResponseNanos = nowNanos;
     }
-    if (nowNanos >= window.limitExpiryNanos
-        && window.slowResponseCount >= MIN_SLOW_RESPONSE_COUNT
-        && nowNanos - window.firstSlowResponseNanos >= timing.getStandingQueueNanos()) {
-      window.limit = Math.max(MIN_LIMIT, window.callCount * getTargetNanos() / responseNanos);
+    if (!window.isLimited(nowNanos)
+        && hasBeenSlowFor(window, timing.getStandingQueueNanos(), nowNanos)) {
+      // By Little's law, this many calls complete within the target.
+      double responseRate =
+          (double) window.slowResponseCount / (nowNanos - window.firstSlowResponseNanos);
+      window.limit = Math.max(window.minLimit, responseRate * getTargetNanos(nowNanos));
       renewLimit(window, nowNanos);
-      if (destination >= 0 && !limitedBrokerWindows.contains(window)) {
-        limitedBrokerWindows.add(window);
-      }
     }
   }
 
-  private double getTargetNanos() {
-    return baselineNanos + timing.getTargetQueueingNanos();
+  private static boolean hasBeenSlowFor(Window window, long durationNanos, long nowNanos) {
+    return window.slowResponseCount >= MIN_SLOW_RESPONSE_COUNT
+        && nowNanos - window.firstSlowResponseNanos >= durationNanos;
+  }
+
+  private long getTargetNanos(long nowNanos) {
+    return nowNanos < slowdownDeadlineNanos
+        ? timing.getSlowdownTargetNanos()
+        : timing.getOverloadTargetNanos();
   }
 }

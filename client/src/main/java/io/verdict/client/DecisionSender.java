@@ -94,14 +94,8 @@ final class DecisionSender {
     }
   }
 
-  /**
-   * After NOT_LEADER most requests wait for the new route, since resends would slow the election.
-   */
   void receiveRefusal(Transaction transaction, ErrorCode error) {
-    RetryScheduler.Request request = requireNonNull(requests.getRequest(transaction.id));
-    if (error != ErrorCode.NOT_LEADER || view.resendBudget.tryAcquire(/* waitNanos= */ 0)) {
-      view.retries.resendAfterBackoff(request);
-    }
+    view.retries.receiveRefusal(requireNonNull(requests.getRequest(transaction.id)), error);
   }
 
   /** Ends the request of a transaction that the shard has answered. */
@@ -123,7 +117,6 @@ final class DecisionSender {
    */
   void recordResponseTime(Transaction transaction, long responseNanos, boolean wasResent) {
     view.retries.recordResponseTime(responseNanos, wasResent);
-    view.resendBudget.recordAnswer();
     CommitCall call = transaction.getCommitCall();
     if (call != null) {
       call.recordResponseTime(responseNanos);
@@ -174,10 +167,7 @@ final class DecisionSender {
                 IntStream.of(request.getGroupId()),
                 writes.stream().mapToInt(write -> write.groupId))
             .toArray());
-    if (view.resendBudget.tryAcquire(view.retries.getWaitNanos(request))) {
-      writes.forEach(write -> writeSender.suspectPath(write.groupId));
-      return writes.stream().allMatch(writeSender::resendWrite);
-    }
-    return writes.stream().filter(writeSender::isOnFailedPath).allMatch(writeSender::resendWrite);
+    writes.forEach(write -> writeSender.suspectPath(write.groupId));
+    return writes.stream().allMatch(writeSender::resendWrite);
   }
 }

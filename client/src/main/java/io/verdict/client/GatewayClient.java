@@ -58,7 +58,6 @@ final class GatewayClient implements GatewayPool.Owner {
   /** Resends all of the producer's requests. */
   final RetryScheduler retries;
 
-  final ResendBudget resendBudget;
   final long maxLeaderConnections;
 
   private final EventLoop loop;
@@ -83,7 +82,6 @@ final class GatewayClient implements GatewayPool.Owner {
     retries =
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
     retries.setTransferTime(this::getTransferNanos);
-    resendBudget = new ResendBudget(loop, this::getTiming);
     pool = new GatewayPool(loop, config.getBootstrapAddresses(), this);
     timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
     pool.checkGateways();

@@ -77,6 +77,16 @@ final class LeaderConnections {
     return null;
   }
 
+  /** Returns false unless a working connection to the partition's leader took {@code message}. */
+  boolean sendIfConnected(int groupId, Message message) {
+    Link link = findUsableLink(groupId);
+    if (link == null || !link.connection.isWritable()) {
+      return false;
+    }
+    link.connection.send(message);
+    return true;
+  }
+
   /** Returns whether {@code connection} is still the working one to a partition's leader. */
   boolean isUsable(int groupId, Connection connection) {
     Link link = findUsableLink(groupId);

@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.net.EventLoop;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PositionLocator {
   private final EventLoop loop;
   private final GatewayClient view;
+  private final LeaderConnections leaders;
   private final RequestTable<WriteKey, Query> requests;
 
   private record WriteKey(int groupId, long sequence) {}
@@ -31,10 +33,11 @@ final class PositionLocator {
     }
   }
 
-  PositionLocator(EventLoop loop, GatewayClient view) {
+  PositionLocator(EventLoop loop, GatewayClient view, LeaderConnections leaders) {
+    this.leaders = leaders;
     this.loop = loop;
     this.view = view;
-    requests = view.createRequestTable();
+    requests = new RequestTable<>(view.retries, this::sendRequest);
   }
 
   /**
@@ -74,6 +77,13 @@ final class PositionLocator {
         requests.completeRequest(
             new WriteKey(location.groupId(), location.writeSequence()), location.error()),
         location.baseOffset());
+  }
+
+  /** After a failover most commits ask, so the first copy spares the gateway. */
+  private boolean sendRequest(RequestTable.Request<Query> request, RetryScheduler.Cause cause) {
+    return (cause == RetryScheduler.Cause.START
+            && leaders.sendIfConnected(request.getGroupId(), request.message))
+        || view.sendRequest(request.getGroupId(), request.message, cause);
   }
 
   private static void completeQuery(

@@ -79,7 +79,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     offsetSender = new OffsetSender(loop, view, this);
     decisions = new DecisionSender(loop, view, writeSender);
     closedKeys = new ClosedKeyReporter(loop, view);
-    positions = new PositionLocator(loop, view);
+    positions = new PositionLocator(loop, view, writeSender.leaders);
   }
 
   void addFlush(Flush flush) {

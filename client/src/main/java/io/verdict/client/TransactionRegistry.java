@@ -140,7 +140,8 @@ final class TransactionRegistry {
     if (!closed) {
       calls.add(call);
       call.destinations = new int[] {AdmissionController.getShardDestination(shard)};
-      admission.addCall(call.destinations[0]);
+      admission.addCall(clock.getMonotonicNanos());
+      admission.addDestination(call.destinations[0]);
     }
     return !closed;
   }
@@ -154,7 +155,7 @@ final class TransactionRegistry {
       for (int destination : brokerDestinations) {
         if (destination != destinations[count - 1]) {
           destinations[count++] = destination;
-          admission.addCall(destination);
+          admission.addDestination(destination);
         }
       }
       call.destinations =
@@ -336,7 +337,11 @@ final class TransactionRegistry {
     if (Math.max(transactions.size(), calls.size()) >= maxInFlightCount) {
       return inFlightRefusal;
     }
-    return isSaturated(AdmissionController.getShardDestination(shard)) ? CONGESTION_REFUSAL : null;
+    long nowNanos = clock.getMonotonicNanos();
+    boolean isSaturated =
+        admission.isProducerSaturated(nowNanos)
+            || admission.isSaturated(AdmissionController.getShardDestination(shard), nowNanos);
+    return isSaturated ? CONGESTION_REFUSAL : null;
   }
 
   private static void throwIfRefused(@Nullable RefusedException refusal) {

@@ -114,14 +114,14 @@ final class WriteSender {
     } else if (isRetriable(error)) {
       write.transaction.lastError = error;
       queue.firstUnsentSequence = 0;
-      retries.resendAfterBackoff(queue);
+      retries.receiveRefusal(queue, error);
     } else {
       listener.onWriteFailed(write, error);
     }
   }
 
   /** Returns whether {@code write} left on a direct connection that is now suspended or closed. */
-  boolean isOnFailedPath(Write write) {
+  private boolean isOnFailedPath(Write write) {
     return write.connection != null && !leaders.isUsable(write.groupId, write.connection);
   }
 
@@ -192,16 +192,15 @@ final class WriteSender {
     @Override
     protected boolean sendRequest(RetryScheduler.Cause cause) {
       if (cause == RetryScheduler.Cause.TIMEOUT) {
-        // A voting write times out with its commit request.
-        if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)) {
-          return true;
+        if (!isOnFailedPath(writes.getFirst())) {
+          // A voting write times out with its commit request.
+          if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)
+              || !retries.tryAcquireResend(this)) {
+            return true;
+          }
+          view.probeLeaders(groupId);
+          suspectPath(groupId);
         }
-        view.probeLeaders(groupId);
-        if (!isOnFailedPath(writes.getFirst())
-            && !view.resendBudget.tryAcquire(retries.getWaitNanos(this))) {
-          return true;
-        }
-        suspectPath(groupId);
         firstUnsentSequence = 0;
       } else if (cause == RetryScheduler.Cause.BACKOFF) {
         // A failed connection that is full causes backoffs, and never a timeout.

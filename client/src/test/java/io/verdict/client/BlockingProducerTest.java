@@ -7,13 +7,17 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
+import io.verdict.protocol.transaction.TransactionId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -77,12 +81,20 @@ class BlockingProducerTest {
     Transaction unsent = beginWithRecord();
     holdCommitRequests();
     CompletableFuture<Outcome> blocking = producer.commitTransactionAsync(beginWithRecord());
-    blocking.thenRun(callbacks::acquireUninterruptibly);
+    CountDownLatch blocked = new CountDownLatch(1);
+    blocking.thenRun(
+        () -> {
+          blocked.countDown();
+          callbacks.acquireUninterruptibly();
+        });
     commitRequests.acquire();
-    Thread.sleep(200);
-    // These expire after the first call, whose callback then occupies the thread that ended it.
     CompletableFuture<Outcome> keyed = producer.commitRecordsAsync("key", List.of(RECORD));
     CompletableFuture<Outcome> sent = producer.commitTransactionAsync(beginWithRecord());
+
+    commitRequests.acquire(2);
+    // The first call's answer runs its callback on the event loop.
+    network.getLoops().get(0).execute(cluster::deliverOldestHeldRequest);
+    blocked.await();
 
     try {
       assertThat(keyed.get()).isInstanceOf(Unknown.class);
@@ -146,9 +158,10 @@ class BlockingProducerTest {
   }
 
   private void holdCommitRequests() {
+    Set<TransactionId> heldIds = new HashSet<>();
     cluster.holdFilter =
         message -> {
-          if (message instanceof CommitTransaction) {
+          if (message instanceof CommitTransaction commit && heldIds.add(commit.transactionId())) {
             commitRequests.release();
           }
           return message instanceof CommitTransaction;

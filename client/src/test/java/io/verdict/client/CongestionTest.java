@@ -106,24 +106,95 @@ class CongestionTest extends SimulatedClientFixture {
 
     simulator.getNetwork().setDelay(delay, delay);
     cluster.deliverHeldRequests();
-    if (!isSlowBeforeTheOverload) {
-      runOpenLoop(2);
-    }
 
     assertThat(runOpenLoop(2).size()).isGreaterThan(MEASURED_STEP_COUNT * 99 / 100);
   }
 
   @Test
   void refusesNothingDuringRepeatedStalls() {
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
     for (int step = 0; step < 2_000; step++) {
       if (step % 300 == 0) {
         cluster.holdFilter = CommitTransaction.class::isInstance;
       } else if (step % 300 == 120) {
         cluster.deliverHeldRequests();
       }
-      startCommits(1);
+      calls.addAll(startCommits(1));
       runForMillis(10);
     }
+
+    assertThat(calls).hasSize(2_000).allMatch(call -> awaitResult(call) instanceof Committed);
+  }
+
+  @Test
+  void refusesNothingWhileASteadyLoadIsSlowedBriefly() {
+    runOpenLoop(2);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    // Half of the capacity is missing for 3 s, and then the queue drains for 3 s.
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int step = 0; step < 600; step++) {
+      calls.addAll(startCommits(2));
+      for (int count = step < 300 ? 1 : 3; count > 0; count--) {
+        cluster.deliverOldestHeldRequest();
+      }
+      runForMillis(10);
+    }
+    cluster.deliverHeldRequests();
+
+    assertThat(calls).hasSize(1_200).allMatch(call -> awaitResult(call) instanceof Committed);
+  }
+
+  @Test
+  void shortensTheQueueOfALastingSlowdown() {
+    runOpenLoop(2);
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+
+    assertThat(Collections.max(runOpenLoop(2))).isBetween(1_000L, 2_000L);
+    assertThat(Collections.max(runOpenLoop(2))).isLessThan(700);
+  }
+
+  @Test
+  void resendsFewWritesDuringAStallAndNoneOnAnElection() {
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    List<CompletableFuture<Outcome>> calls = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      calls.addAll(startCommits(1));
+      runForMillis(10);
+    }
+    cluster.holdFilter = message -> false;
+    cluster.term++;
+    runForMillis(150);
+
+    assertThat(calls).allMatch(call -> call.getNow(null) instanceof Committed);
+    // A burst of 3, and then one resend per 250 ms.
+    assertThat(cluster.getRequests(BrokerMessage.Write.class)).hasSizeBetween(301, 315);
+  }
+
+  @Test
+  void resendsEveryLostRequestBeforeItsCallEnds() {
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    List<CompletableFuture<Outcome>> calls = startCommits(500);
+    runForMillis(100);
+    cluster.holdFilter = message -> false;
+    runForMillis(5_500);
+
+    assertThat(calls).allMatch(call -> call.getNow(null) instanceof Committed);
+  }
+
+  @Test
+  void awaitsTheNewLeaderAfterNotLeader() {
+    cluster.errorInjector =
+        message -> message instanceof CommitTransaction ? ErrorCode.NOT_LEADER : ErrorCode.NONE;
+    List<CompletableFuture<Outcome>> calls = startCommits(100);
+    runForMillis(200);
+    assertThat(cluster.getRequests(CommitTransaction.class)).hasSize(103);
+
+    cluster.errorInjector = message -> ErrorCode.NONE;
+    cluster.term++;
+    runForMillis(110);
+
+    assertThat(calls).allMatch(call -> call.getNow(null) instanceof Committed);
   }
 
   @Test

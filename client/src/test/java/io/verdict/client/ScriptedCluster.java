@@ -73,6 +73,7 @@ final class ScriptedCluster implements ConnectionHandler {
 
   Function<Message, ErrorCode> errorInjector = message -> ErrorCode.NONE;
   boolean hasQuorum = true;
+  long quorumAgeMillis;
   long term = 1;
 
   /** Set to close the current epoch as idle. */
@@ -269,7 +270,7 @@ final class ScriptedCluster implements ConnectionHandler {
     } else if (message instanceof ProbeGateway probe) {
       List<ShardEvidence> evidence =
           IntStream.range(0, hasQuorum ? SHARD_COUNT : 0)
-              .mapToObj(shard -> new ShardEvidence(shard, 0, false))
+              .mapToObj(shard -> new ShardEvidence(shard, quorumAgeMillis, false))
               .toList();
       connection.send(new GatewayStatus(probe.requestNanos(), 0, evidence));
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {

@@ -173,6 +173,32 @@ class TransactionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void refusesOneRoundTripBeforeThePromisedLimit() {
+    runForMillis(10);
+    cluster.hasQuorum = false;
+    var unused = producer.commitTransactionAsync(beginWithValue(producer, "last evidence"));
+    runForMillis(2_295);
+    assertThat(producer.beginTransaction().getHandle()).isNotNull();
+
+    runForMillis(10);
+
+    assertThatThrownBy(producer::beginTransaction).hasMessageContaining("no quorum");
+  }
+
+  @Test
+  void doesNotOpenOnEvidenceThatIsAboutToExpire() {
+    cluster.quorumAgeMillis = 2_250;
+    var opened = openProducerAsync(Map.of());
+    runForMillis(500);
+    assertThat(opened).isNotDone();
+
+    cluster.quorumAgeMillis = 0;
+    runForMillis(200);
+
+    assertThat(opened).isCompleted();
+  }
+
+  @Test
   void resendsToANewLeaderBeforeTheResponseTimeout() {
     cluster.holdFilter = message -> message instanceof CommitTransaction;
     CompletableFuture<Outcome> commit =

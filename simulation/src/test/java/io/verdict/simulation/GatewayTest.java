@@ -15,6 +15,7 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
 import io.verdict.protocol.message.GatewayMessage.AttachProducer;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
+import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
@@ -119,6 +120,21 @@ class GatewayTest {
     scenario.context.simulator.schedule(ofMillis(100), () -> dropFilter = sent -> false);
 
     assertThat(measureCheckout()).isBetween(ofMillis(250), ofMillis(300));
+  }
+
+  @Test
+  void learnsALostAnswerFromTheNextShardLeaderWithoutAResend() {
+    dropFilter = sent -> sent.message() instanceof ClientResponse;
+    CheckoutAttempt attempt = scenario.startCheckout(producer, Api.TRANSACTION, Intent.COMMIT);
+    scenario.runFor(ofMillis(100));
+    dropFilter = sent -> sent.message() instanceof Forward || sent.message() instanceof VotingWrite;
+    scenario.runFor(ofMillis(500));
+    assertThat(attempt.isPending()).isTrue();
+
+    scenario.deposeLeaders();
+    scenario.runFor(ofSeconds(1));
+
+    assertThat(attempt.getProducerResult()).isEqualTo(Result.COMMITTED);
   }
 
   @Test

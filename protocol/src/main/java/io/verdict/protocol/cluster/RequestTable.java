@@ -31,13 +31,13 @@ public final class RequestTable<K, V> {
     public final Message message;
     public final V state;
     private final int groupId;
-    private final Sender<V> sender;
+    private final RequestTable<?, V> table;
 
-    private Request(int groupId, Message message, V state, Sender<V> sender) {
+    private Request(int groupId, Message message, V state, RequestTable<?, V> table) {
       this.groupId = groupId;
       this.message = message;
       this.state = state;
-      this.sender = sender;
+      this.table = table;
     }
 
     @Override
@@ -47,7 +47,9 @@ public final class RequestTable<K, V> {
 
     @Override
     protected boolean sendRequest(RetryScheduler.Cause cause) {
-      return sender.sendRequest(this, cause);
+      boolean isWithheld =
+          cause == RetryScheduler.Cause.TIMEOUT && !table.retries.tryAcquireResend(this);
+      return isWithheld || table.sender.sendRequest(this, cause);
     }
   }
 
@@ -69,7 +71,7 @@ public final class RequestTable<K, V> {
 
   /** Sends a request, which replaces any earlier one with {@code key}. */
   public void addRequest(K key, int groupId, Message message, V state) {
-    Request<V> request = new Request<>(groupId, message, state, sender);
+    Request<V> request = new Request<>(groupId, message, state, this);
     Request<V> replaced = requests.put(key, request);
     if (replaced != null) {
       retries.removeRequest(replaced);
@@ -96,7 +98,7 @@ public final class RequestTable<K, V> {
       return null;
     }
     if (RetryScheduler.isRetriable(error)) {
-      retries.resendAfterBackoff(request);
+      retries.receiveRefusal(request, error);
       return null;
     }
     retries.recordResponseTime(retries.getWaitNanos(request), request.wasResent());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.timing.PromiseLimits;
@@ -83,6 +84,7 @@ public final class RetryScheduler implements ClusterView.Listener {
   private final EventLoop loop;
   private final Supplier<Timing> timing;
   private final Backoff backoff;
+  private final ResendBudget budget;
   private LongSupplier transferNanos = () -> 0;
 
   /** A list in the order of addition. It is intrusive, because every write passes through it. */
@@ -105,6 +107,7 @@ public final class RetryScheduler implements ClusterView.Listener {
     this.loop = loop;
     this.timing = timing;
     this.backoff = backoff;
+    budget = new ResendBudget(loop, this::getTiming);
   }
 
   /** Returns a scheduler that follows the routes of {@code cluster}. */
@@ -173,11 +176,12 @@ public final class RetryScheduler implements ClusterView.Listener {
    * may be an outage, so it counts only up to the initial timeout.
    */
   public void recordResponseTime(long waitNanos, boolean wasResent) {
-    long boundNanos = new ClientTiming(timing.get()).getInitialResendNanos();
+    budget.recordAnswer();
+    long boundNanos = getTiming().getInitialResendNanos();
     long responseNanos = wasResent ? Math.min(waitNanos, boundNanos) : waitNanos;
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos >= periodEndNanos) {
-      periodEndNanos = nowNanos + new ClientTiming(timing.get()).getMaxResendNanos();
+      periodEndNanos = nowNanos + getTiming().getMaxResendNanos();
       previousMaxResponseNanos = maxResponseNanos;
       maxResponseNanos = 0;
     }
@@ -202,18 +206,38 @@ public final class RetryScheduler implements ClusterView.Listener {
     }
   }
 
-  /** Starts a backoff after a retriable error, unless one is running. */
+  /** Returns whether to resend {@code request} after its timeout; see {@link ResendBudget}. */
+  public boolean tryAcquireResend(Request request) {
+    return getWaitNanos(request) >= getTiming().getUnconditionalResendNanos()
+        || budget.tryAcquire();
+  }
+
+  /**
+   * Starts a backoff after a retriable error. Beyond the budget it is the longest one, and during
+   * an election longer still, since the new leader's announcement ends it.
+   */
+  public void receiveRefusal(Request request, ErrorCode error) {
+    if (!request.isPending || request.isBackingOff) {
+      return;
+    }
+    if (budget.tryAcquire()) {
+      resendAfterBackoff(request);
+    } else if (error == ErrorCode.NOT_LEADER && !GroupIds.isPartition(request.getGroupId())) {
+      startBackoff(request, MAX_EXTENDED_BACKOFF_NANOS);
+    } else {
+      startBackoff(request, getMaxBackoffNanos());
+    }
+  }
+
+  /** Starts a backoff, unless one is running. */
   public void resendAfterBackoff(Request request) {
     if (request.isPending && !request.isBackingOff) {
-      request.isBackingOff = true;
-      long extendedNanos =
-          Math.min(
-              SECONDS.toNanos(failingCount) / backoff.resendRate(), MAX_EXTENDED_BACKOFF_NANOS);
+
       long delayNanos =
           Math.min(
-              backoff.initialNanos() << Math.min(request.failureCount++, MAX_DOUBLINGS),
-              Math.max(backoff.maxNanos(), extendedNanos));
-      setDueTime(request, loop.getMonotonicNanos() + delayNanos);
+              backoff.initialNanos() << Math.min(request.failureCount, MAX_DOUBLINGS),
+              getMaxBackoffNanos());
+      startBackoff(request, delayNanos);
     }
   }
 
@@ -240,6 +264,21 @@ public final class RetryScheduler implements ClusterView.Listener {
       removeRequest(first);
     }
     cancelTimer();
+  }
+
+  private ClientTiming getTiming() {
+    return new ClientTiming(timing.get());
+  }
+
+  private long getMaxBackoffNanos() {
+    long extendedNanos = SECONDS.toNanos(failingCount) / backoff.resendRate();
+    return Math.max(backoff.maxNanos(), Math.min(extendedNanos, MAX_EXTENDED_BACKOFF_NANOS));
+  }
+
+  private void startBackoff(Request request, long delayNanos) {
+    request.isBackingOff = true;
+    request.failureCount++;
+    setDueTime(request, loop.getMonotonicNanos() + delayNanos);
   }
 
   /** Returns a copy, because sending a request may add and remove others. */
@@ -270,14 +309,14 @@ public final class RetryScheduler implements ClusterView.Listener {
 
   private void startTimeout(Request request, long nowNanos) {
     request.isBackingOff = false;
-    long maxNanos = new ClientTiming(timing.get()).getMaxResendNanos();
+    long maxNanos = getTiming().getMaxResendNanos();
     request.timeoutStartNanos = nowNanos + Math.min(transferNanos.getAsLong(), maxNanos);
     setDueTime(request, computeTimeoutEndNanos(request));
   }
 
   /** A mean would hide one saturated leader among many, and resends would add to its load. */
   private long computeTimeoutEndNanos(Request request) {
-    ClientTiming limits = new ClientTiming(timing.get());
+    ClientTiming limits = getTiming();
     long longestNanos = getLongestResponseNanos();
     long timeoutNanos = longestNanos < 0 ? limits.getInitialResendNanos() : longestNanos * 3 / 2;
     timeoutNanos = Math.max(timeoutNanos, limits.getMinResendNanos());

@@ -68,14 +68,19 @@ public record ClientTiming(Timing base) {
     return 3 * base.getRoundTripNanos() + base.getResponseNanos();
   }
 
-  /** Returns the rise of the mean response time that shows a queue. */
-  public long getQueueingThresholdNanos() {
-    return base.getDurableResponseNanos();
+  /** Returns the mean duration of the commits that a producer admits under overload. */
+  public long getOverloadTargetNanos() {
+    return getMaxUnqueuedCommitNanos() + base.getRoundTripNanos() / 2;
   }
 
-  /** Returns the queueing delay at which an overloaded destination stays busy through a stall. */
-  public long getTargetQueueingNanos() {
-    return 3 * base.getDurableResponseNanos() / 5;
+  /** Returns that duration if the cluster became slower without a rise of the demand. */
+  public long getSlowdownTargetNanos() {
+    return getOverloadTargetNanos() + 2 * base.getDurableResponseNanos();
+  }
+
+  /** Returns the time after which such a slowdown counts as an overload. */
+  public long getMaxSlowdownNanos() {
+    return 30 * getStandingQueueNanos();
   }
 
   /** Returns how long a flush waits for the metadata of a topic that may have just been created. */

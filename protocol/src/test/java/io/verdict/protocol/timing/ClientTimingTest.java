@@ -23,7 +23,9 @@ class ClientTimingTest {
         .isSorted();
     assertThat(timing.getGatewayMarginNanos()).isGreaterThan(base.getRoundTripNanos());
     assertThat(timing.getMaxUnqueuedCommitNanos()).isGreaterThan(4 * base.getRoundTripNanos());
-    assertThat(timing.getQueueingThresholdNanos()).isGreaterThan(timing.getTargetQueueingNanos());
+    assertThat(timing.getOverloadTargetNanos())
+        .isStrictlyBetween(timing.getMaxUnqueuedCommitNanos(), timing.getSlowdownTargetNanos());
+    assertThat(timing.getSlowdownTargetNanos()).isLessThan(PromiseLimits.COMMIT_NANOS);
 
     assertThat(timing.getStandingQueueNanos()).isGreaterThan(2 * base.getDiskStallNanos());
     // Evidence that is about to be renewed still spans the detection of a failure and two fsyncs.

@@ -1,4 +1,4 @@
-package io.verdict.client;
+package io.verdict.protocol.cluster;
 
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.timing.ClientTiming;
@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * already behind. Confined to the event loop.
  */
 final class ResendBudget {
-  private static final int BURST_COUNT = 8;
+  private static final int BURST_COUNT = 3;
 
   /** Each answer earns this fraction of a resend, so that the budget follows the traffic. */
   private static final double TOKENS_PER_ANSWER = 0.05;
@@ -30,11 +30,7 @@ final class ResendBudget {
     addTokens(TOKENS_PER_ANSWER);
   }
 
-  /** Returns whether to resend a request that has waited {@code waitNanos} on its route. */
-  boolean tryAcquire(long waitNanos) {
-    if (waitNanos >= timing.get().getUnconditionalResendNanos()) {
-      return true;
-    }
+  boolean tryAcquire() {
     long nowNanos = clock.getActiveNanos();
     addTokens((double) (nowNanos - lastRefillNanos) / timing.get().getMinResendNanos());
     lastRefillNanos = nowNanos;
