@@ -140,7 +140,7 @@ final class AdmissionController {
     if (responseNanos <= thresholdNanos) {
       return;
     }
-    recordSlowResponse(producerWindow, responseNanos, nowNanos);
+    recordSlowResponse(producerWindow, nowNanos);
     boolean areAllCallsSlow =
         hasBeenSlowFor(producerWindow, timing.getStandingQueueNanos() / 2, nowNanos);
     double minMeanNanos =
@@ -150,7 +150,7 @@ final class AdmissionController {
       if (areAllCallsSlow && producerWindow.isLimited(nowNanos)) {
         window.slowResponseCount = 0;
       } else if (!areAllCallsSlow && window.meanResponseNanos > minMeanNanos) {
-        recordSlowResponse(window, responseNanos, nowNanos);
+        recordSlowResponse(window, nowNanos);
         if (destination >= 0
             && window.isLimited(nowNanos)
             && !limitedBrokerWindows.contains(window)) {
@@ -197,7 +197,7 @@ final class AdmissionController {
   }
 
   /** The late responses of a stall arrive together, but those of a standing queue keep arriving. */
-  private void recordSlowResponse(Window window, long responseNanos, long nowNanos) {
+  private void recordSlowResponse(Window window, long nowNanos) {
     if (window.slowResponseCount++ == 0) {
       window.firstSlowResponseNanos = nowNanos;
     }

@@ -295,6 +295,10 @@ final class GatewayClient implements GatewayPool.Owner {
   }
 
   private void checkGateways() {
+    if (retries.hasRequests()
+        && retries.getLongestResponseNanos() > getTiming().getMaxUnqueuedCommitNanos()) {
+      pool.postponeRotation();
+    }
     pool.checkGateways();
     Connection gateway = pool.getActiveConnection();
     if (gateway != null && isProbeDue(gateway)) {

@@ -130,6 +130,16 @@ final class GatewayPool {
     }
   }
 
+  /** Keeps the active gateway's lifetime from ending now. */
+  void postponeRotation() {
+    if (active != null && active.isPreferred()) {
+      active.expiryNanos =
+          Math.max(
+              active.expiryNanos,
+              loop.getActiveNanos() + getTiming().getGatewayProbeIntervalNanos());
+    }
+  }
+
   /** Replaces the gateways that are slow, silent or out of service. */
   void checkGateways() {
     if (standby != null && comparisons.pollStandbyFailure()) {
