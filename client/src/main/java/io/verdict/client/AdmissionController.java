@@ -24,7 +24,7 @@ final class AdmissionController {
   private static final int MIN_DESTINATION_LIMIT = 2;
 
   /** Where every call is slow the cause may be no queue, such as the network or cold code. */
-  private static final int MIN_PRODUCER_LIMIT = 32;
+  private static final int MIN_PRODUCER_LIMIT = 64;
 
   private static final int RESTART_LIMIT = 8;
 
@@ -34,9 +34,9 @@ final class AdmissionController {
   private static final class Window {
     final int minLimit;
     int callCount;
-    long meanResponseNanos;
+    long meanExcessNanos;
 
-    /** The slow responses attributed to it since its mean rose above the threshold. */
+    /** The slow responses attributed to it since it was last fast. */
     int slowResponseCount;
 
     long firstSlowResponseNanos;
@@ -63,6 +63,10 @@ final class AdmissionController {
 
   /** Until then a queue is taken for a temporary loss of capacity, and may be longer. */
   private long slowdownDeadlineNanos = Long.MIN_VALUE;
+
+  private long minResponseNanos;
+  private long previousMinResponseNanos;
+  private long intervalEndNanos = Long.MIN_VALUE;
 
   static int getShardDestination(int shard) {
     return -1 - shard;
@@ -118,52 +122,64 @@ final class AdmissionController {
   }
 
   /**
-   * Records how long a call waited for its slowest response. One answer covers all its
-   * destinations, so a slow one is attributed to those with nearly the highest mean.
+   * Records how long a call waited for its slowest response. Its destinations are judged only by
+   * the excess over the producer's fastest calls, since no limit of theirs removes a delay that all
+   * calls share. A slow response is attributed to those with nearly the highest mean.
    */
   void recordResponse(int[] destinations, long responseNanos, long nowNanos) {
     long thresholdNanos = getTargetNanos(nowNanos) + timing.base().getDiskStallNanos();
     adjustLimit(producerWindow, responseNanos, nowNanos);
+    if (responseNanos <= getTargetNanos(nowNanos)) {
+      producerWindow.slowResponseCount = 0;
+    } else if (responseNanos > thresholdNanos) {
+      recordSlowResponse(producerWindow, nowNanos);
+    }
+
+    long excessNanos = responseNanos - updateMinResponse(responseNanos, nowNanos);
     long highestMeanNanos = 0;
     for (int destination : destinations) {
       Window window = getWindow(destination);
-      window.meanResponseNanos += (responseNanos - window.meanResponseNanos) / MEAN_SAMPLE_COUNT;
-      if (window.meanResponseNanos <= thresholdNanos) {
+      window.meanExcessNanos += (excessNanos - window.meanExcessNanos) / MEAN_SAMPLE_COUNT;
+      if (window.meanExcessNanos <= thresholdNanos) {
         window.slowResponseCount = 0;
       }
-      adjustLimit(window, responseNanos, nowNanos);
-      highestMeanNanos = Math.max(highestMeanNanos, window.meanResponseNanos);
+      adjustLimit(window, excessNanos, nowNanos);
+      highestMeanNanos = Math.max(highestMeanNanos, window.meanExcessNanos);
     }
-    if (responseNanos <= getTargetNanos(nowNanos)) {
-      producerWindow.slowResponseCount = 0;
-    }
-    if (responseNanos <= thresholdNanos) {
+    if (excessNanos <= thresholdNanos) {
       return;
     }
-    recordSlowResponse(producerWindow, nowNanos);
-    boolean areAllCallsSlow =
-        hasBeenSlowFor(producerWindow, timing.getStandingQueueNanos() / 2, nowNanos);
-    double minMeanNanos =
-        Math.max((double) thresholdNanos, ATTRIBUTION_FRACTION * highestMeanNanos);
+    long minMeanNanos = Math.max(thresholdNanos, (long) (ATTRIBUTION_FRACTION * highestMeanNanos));
     for (int destination : destinations) {
       Window window = getWindow(destination);
-      if (areAllCallsSlow && producerWindow.isLimited(nowNanos)) {
-        window.slowResponseCount = 0;
-      } else if (!areAllCallsSlow && window.meanResponseNanos > minMeanNanos) {
+      if (window.meanExcessNanos > minMeanNanos) {
         recordSlowResponse(window, nowNanos);
-        if (destination >= 0
-            && window.isLimited(nowNanos)
-            && !limitedBrokerWindows.contains(window)) {
+        if (destination >= 0 && window.isLimited(nowNanos) && !limitedBrokerWindows.contains(window)) {
           limitedBrokerWindows.add(window);
         }
       }
     }
   }
 
-  /** Starts from a low limit, so that the backlog of a shard's outage is not admitted at once. */
+  /** Starts from low limits, so that the backlog of a shard's outage is not admitted at once. */
   void restartShard(int shard, long nowNanos) {
-    Window window = getWindow(getShardDestination(shard));
-    window.limit = RESTART_LIMIT;
+    startLimit(getWindow(getShardDestination(shard)), RESTART_LIMIT, nowNanos);
+    startLimit(producerWindow, 2.0 * producerWindow.callCount, nowNanos);
+  }
+
+  /** Returns the shortest response time of the current and the previous interval. */
+  private long updateMinResponse(long responseNanos, long nowNanos) {
+    if (nowNanos >= intervalEndNanos) {
+      intervalEndNanos = nowNanos + timing.getStandingQueueNanos() / 4;
+      previousMinResponseNanos = minResponseNanos;
+      minResponseNanos = responseNanos;
+    }
+    minResponseNanos = Math.min(minResponseNanos, responseNanos);
+    return Math.min(minResponseNanos, previousMinResponseNanos);
+  }
+
+  private void startLimit(Window window, double limit, long nowNanos) {
+    window.limit = Math.max(window.minLimit, limit);
     renewLimit(window, nowNanos);
   }
 
@@ -206,8 +222,7 @@ final class AdmissionController {
       // By Little's law, this many calls complete within the target.
       double responseRate =
           (double) window.slowResponseCount / (nowNanos - window.firstSlowResponseNanos);
-      window.limit = Math.max(window.minLimit, responseRate * getTargetNanos(nowNanos));
-      renewLimit(window, nowNanos);
+      startLimit(window, responseRate * getTargetNanos(nowNanos), nowNanos);
     }
   }
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Compares a producer's current rate of calls with its recent mean. Not thread-safe. */
 final class SurgeDetector {
-  private static final double CURRENT_PERIOD_NANOS = (double) SECONDS.toNanos(1);
+  private static final double CURRENT_PERIOD_NANOS = (double) SECONDS.toNanos(2);
   private static final double MEAN_PERIOD_NANOS = (double) SECONDS.toNanos(8);
 
   /** About five standard deviations of Poisson arrivals at 50 calls per second. */
