@@ -154,7 +154,9 @@ final class AdmissionController {
       Window window = getWindow(destination);
       if (window.meanExcessNanos > minMeanNanos) {
         recordSlowResponse(window, nowNanos);
-        if (destination >= 0 && window.isLimited(nowNanos) && !limitedBrokerWindows.contains(window)) {
+        if (destination >= 0
+            && window.isLimited(nowNanos)
+            && !limitedBrokerWindows.contains(window)) {
           limitedBrokerWindows.add(window);
         }
       }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * only time, since the producer resends the write.
  */
 final class VoteSender implements ClusterView.Listener {
-  private static final int MAX_RETAINED_VOTES = 100_000;
+  private static final int MAX_RETAINED_VOTES = 250_000;
 
   private static final long UNDECIDED = Long.MAX_VALUE;
 

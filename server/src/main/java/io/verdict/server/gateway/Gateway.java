@@ -215,9 +215,8 @@ public final class Gateway implements ClusterView.Listener {
         producer.connection.send(
             new GatewayStatus(producer.probeNanos, producer.identity.clientId(), evidence));
       }
-      if (producer.hasForwarded) {
-        producer.connection.send(announcement);
-      }
+      // A producer that writes directly may not have forwarded anything.
+      producer.connection.send(announcement);
     }
   }
 
