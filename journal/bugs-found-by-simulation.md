@@ -144,9 +144,9 @@ The first long run with gateways, deferrals, demotion, Kafka-protocol clients an
 | 9061553 | one call is refused 2.2 s after a broker is cut off | probably the same gateway choice | **open** |
 | 9212187 | one call returns `UNKNOWN` after 0.8 s | the isolated node was still the relay of another broker, which was then declared down | **open** |
 | 9032712, 9092106, 9133966, 9153858 | a call is admitted 2.403 to 2.412 s after the quorum's loss | The manual counts 2.4 s from the last confirmation, which can arrive after the loss; the check counts from the loss. The evidence should expire one round trip earlier | **open** |
-| 9153805 | a reader waits over 10 s for an open transaction after the faults | not examined; promise 6 allows the timeout plus 15 s | **open** |
-| 9176224 | a Kafka producer does not commit within 20 s while one process is slow | not examined | **open** |
-| 9057441 | `EXPIRED_COMMIT` | The check's error: it counts from the client's begin, and this stock transaction's first write was accepted 22 s later | the check is unchanged |
+| 9153805 | a reader waits over 10 s for an open transaction after the faults | The check's error: it took a paused producer's queued attempts for returned calls, so an abandoned transaction began during the 10 s | the check now waits for them |
+| 9176224 | a Kafka producer does not commit within 20 s while one process is slow | A slow leader's successor became slow for a reason of its own. `HandoverPolicy` took that for load, and left it the groups for up to a minute. An open then outlasted the client's request timeout of 1.3 s | **open** |
+| 9057441 | `EXPIRED_COMMIT` | The check's error: it counts from the client's begin, and this stock transaction's first write was accepted 22 s later | it counts from the first stored write |
 
 The three stall seeds and 9234444 pass on fcfbb00 with only their fixes applied. The wrong offset appeared once in 129,000
 seeds, after reviews by reading had found nothing and about 13,000 earlier seeds had passed.
@@ -156,6 +156,26 @@ client's link has failed, and in 10131659 a Kafka producer's takes over 20 s wit
 
 At fcfbb00, seeds caught 46 of the 47 planted bugs that they check. `resolve-needs-the-leader` survived 2,000 seeds, so
 link routing has probably made `RequestForwarder` redundant for new clients.
+
+## Compaction
+
+The history check needs every record, and compaction removes some. So there are two workloads. The checked topics have unique keys, and a fault switches their
+cleanup policy. Another topic's keys are replaced and deleted, each by one client that resolves a transaction before its next, so that every key's last value is known.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 12 of 4,500, such as 20350730 | `LOST_TRANSACTION` | The reader's. It skipped to the log start offset of a rebuilt follower, which gets the chunks only after its snapshot. No consumer reads from a follower. It now skips only on a replica that has caught up |
+| 6 of 4,500, such as 20351132 | replicas not restored in 25 s | The new workload's. Values of 40 KB, meant to give a pass several chunks, outgrew the smallest catch-up rate. The chunk size is drawn instead |
+| 21360129, 21361278 | a stock producer got `OUT_OF_ORDER_SEQUENCE_NUMBER` | [The server's](compaction.md#details) |
+
+## Found by reading
+
+Votes, deferrals and their evidence, restores, HTTP commits and compaction were read again for losses and wrong answers. Each finding failed a test first.
+
+- A repeated open request without a `transactional.id`, whose epoch had been closed as idle, got `PRODUCER_FENCED`. That is permanent, so a node's HTTP producer
+  would have refused every commit until a restart (`ProducerFencingTest`).
+- A stock transaction committed although one of its topics was deleted, if the shard's leader had changed since (`TopicDeletionTest`). The deleted replicas now
+  request the abort. A commit can still win against that request during an election; it is then ordered before the deletion.
 
 ## Failures that were the simulation's own
 
@@ -173,3 +193,4 @@ link routing has probably made `RequestForwarder` redundant for new clients.
   resolves handles and closes keys while their commits are in flight.
 - **Each seed enables a random subset of the faults**, since with all of them on the cluster rarely
   gets far enough to meet a rare one.
+- **The simulator was not optimized.** Its profile is flat: the event queue has 12% of the samples, and no other method more than 4%.

@@ -25,6 +25,17 @@ A blocked reader does not make `health` fail: Flink keeps a transaction open for
 rolling restart would never proceed. A controller's finding about another controller counts only if that one confirms
 it or a second controller agrees, because a round trip cannot tell which end is slow.
 
+## False outages
+
+`health` once reported 2 shards without a quorum just after 50 commits had succeeded. That script starts `health` and, if
+every commit has an answer, stops the cluster without waiting for it, so the report may have been true.
+
+Reading the code showed a way to get the same report on a healthy cluster. The quorums came from what a new client had heard after 850 ms,
+while the nodes had 5 s to answer. A controller that was slow to connect had its shards reported as failed (`HealthSurveyTest`).
+The sum of served partitions is not atomic either, and misses a leadership that moves between two answers. A longer wait would
+fix only the first, and slow down every report of a real outage. So a second survey must confirm an outage, unless a controller
+majority is silent.
+
 ## Pasted text
 
 Any text is a valid key, so trimming in the API would make some keys unreachable. The API stays exact. The page's search
