@@ -154,6 +154,42 @@ class KafkaRedirectionTest {
     assertThat(response.brokersById()).hasSize(5).doesNotContainKey(leader.getNodeId());
   }
 
+  @Test
+  void firstMetadataAfterLeaderIsKilledNamesItsSuccessor() {
+    scenario.network.setDelay(ofMillis(20), ofMillis(20));
+    leader.killProcess();
+    // A client notices the disconnection after one hop, and its request takes another.
+    scenario.runFor(ofMillis(40));
+
+    Exchange exchange = requestMetadata(findFollower());
+    scenario.runFor(ofMillis(200));
+
+    assertThat(awaitLeaderId(exchange))
+        .isNotEqualTo(leader.getNodeId())
+        .isEqualTo(scenario.cluster.getMetadata().getPartition(partition.groupId()).leaderId());
+  }
+
+  @Test
+  void metadataWaitsOnlyOnceForSuccessorThatNobodyAppoints() {
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    leader.killProcess();
+    scenario.runFor(ofMillis(10));
+
+    Exchange held = requestMetadata(findFollower());
+    scenario.runFor(ofMillis(500));
+
+    assertThat(awaitLeaderId(held)).isEqualTo(leader.getNodeId());
+    scenario.runFor(ofSeconds(1));
+    assertThat(awaitLeaderId(requestMetadata(findFollower()))).isEqualTo(leader.getNodeId());
+  }
+
+  private SimulatedNode findFollower() {
+    return scenario.cluster.brokers.stream()
+        .filter(node -> !node.equals(leader) && node.findPartition(partition.groupId()) != null)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private TopicPartition getTopicPartition() {
     return new TopicPartition(TOPIC, partition.partitionIndex());
   }

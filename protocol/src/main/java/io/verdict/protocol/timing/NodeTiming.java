@@ -18,6 +18,11 @@ public record NodeTiming(Timing timing) {
     return 6 * timing.getDurableResponseNanos();
   }
 
+  /** Returns how long a metadata request waits for the successors of a disconnected broker. */
+  public long getFailoverTimeoutNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
   /** Returns how long a broker waits for the controllers before it has a Kafka client retry. */
   public long getDelegatedRequestTimeoutNanos() {
     return 10 * timing.getDurableResponseNanos();

@@ -34,15 +34,19 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
 
   private final KafkaLoop loop;
+  private final FailoverQueue failovers;
 
   MetadataHandler(KafkaLoop loop) {
     this.loop = loop;
+    failovers = new FailoverQueue(loop.getEventLoop(), loop.getContext().cluster());
   }
 
   @Override
   public void handleRequest(KafkaRequest request, MetadataRequestData data) {
-    Reachability.answerRequest(
-        loop, request, reachability -> createResponse(request, data, reachability));
+    failovers.runAfterFailover(
+        () ->
+            Reachability.answerRequest(
+                loop, request, reachability -> createResponse(request, data, reachability)));
   }
 
   private MetadataResponseData createResponse(
