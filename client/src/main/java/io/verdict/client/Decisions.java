@@ -31,7 +31,8 @@ final class Decisions {
     return switch (reason) {
       case REQUESTED -> "The application aborted the transaction";
       case RESOLVED -> "The handle was resolved before a commit request arrived";
-      case TIMED_OUT -> "The transaction's timeout elapsed";
+      case TIMED_OUT ->
+          "The transaction's timeout elapsed, or it held back other producers' records for too long";
       case PRODUCER_LOST -> "A partition leader lost contact with the producer";
       case FENCED -> "The producer's epoch was closed";
       case WRITE_FAILED -> "A write failed";

@@ -111,6 +111,7 @@ record ClusterPlan(
     BrokerConfig defaults = BrokerConfig.DEFAULT;
     return new BrokerConfig(
         context.drawElement(List.of(0, 0, 20, defaults.deferralDelayPercent())),
+        context.drawDuration(100, 20_000),
         context.drawDuration(1_000, 60_000),
         defaults.idempotentProducerExpiration(),
         context.drawDuration(500, 5_000),

@@ -130,6 +130,11 @@ class RelayTest {
             defaults.raft(),
             defaults.controller(),
             defaults.coordinator(),
-            defaults.broker().withSettings(100, /* minRelayBrokerCount= */ BROKER_COUNT)));
+            defaults
+                .broker()
+                .withSettings(
+                    100,
+                    defaults.broker().blockingTimeout(),
+                    /* minRelayBrokerCount= */ BROKER_COUNT)));
   }
 }

@@ -19,6 +19,16 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
+  /** Returns by how much the outcome of a later transaction may overtake that of an earlier one. */
+  public long getPushReorderingNanos() {
+    return timing.getResponseNanos();
+  }
+
+  /** Returns how long an inquiry may be postponed while its shard has a backlog. */
+  public long getMaxInquiryPostponementNanos() {
+    return PromiseLimits.ABORT_NANOS / 3;
+  }
+
   /**
    * Returns the silence after which a native producer's open transactions are aborted. It spans
    * several pings and a reconnection, and does not shrink with the nodes' base values, which say
@@ -71,6 +81,11 @@ public record TransactionTiming(Timing timing) {
   /** Returns how long a commit call waits for final offsets, which take one more quorum round. */
   public long getLocationTimeoutNanos() {
     return timing.getDurableResponseNanos() + timing.getRoundTripNanos();
+  }
+
+  /** Returns how long a transaction may block readers after its deferral has been revoked. */
+  public long getMinBlockingTimeoutNanos() {
+    return timing.getProcessPauseNanos();
   }
 
   /** Returns how long a write waits for a deferred transaction to end, which spans a failover. */

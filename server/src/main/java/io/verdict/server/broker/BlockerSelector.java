@@ -4,95 +4,143 @@ import com.google.common.collect.Iterables;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the transactions that a partition leader defers. */
+/**
+ * Finds the slow transactions that block a partition's readers, and tells which can be deferred.
+ */
 final class BlockerSelector {
   /** Bounds the work of one poll. A partition with more open transactions is overloaded. */
-  private static final int MAX_SCANNED_TRANSACTIONS = 1_024;
+  private static final int MAX_SCANNED_TRANSACTIONS = 4_096;
 
   private final BrokerContext context;
   private final PartitionLeader leader;
   private final PartitionState state;
+  private final CommittedBatches committedBatches;
 
-  BlockerSelector(BrokerContext context, PartitionLeader leader, PartitionState state) {
+  BlockerSelector(
+      BrokerContext context,
+      PartitionLeader leader,
+      PartitionState state,
+      CommittedBatches committedBatches) {
     this.context = context;
     this.leader = leader;
     this.state = state;
+    this.committedBatches = committedBatches;
   }
 
   /**
-   * Returns the slow transactions below {@code blockedOffset}, each with its producer's later ones.
-   * It stops at the first that must stay, since no reader gains from those behind it.
-   *
-   * @param deferrals the current ones, by producer id
+   * Returns the blockers to defer, each with its producer's later transactions. It stops at the
+   * first that must stay, since no reader gains from those behind it.
    */
-  List<List<PartitionTransaction>> selectBlockers(
-      long blockedOffset, Map<Long, Deferral> deferrals) {
-    long maxPlacementNanos =
-        context.loop().getMonotonicNanos() - context.deferrals().getDelayNanos();
+  List<List<PartitionTransaction>> selectMovableBlockers(Set<Long> deferredProducerIds) {
     List<List<PartitionTransaction>> selected = new ArrayList<>(0);
-    Map<Long, List<PartitionTransaction>> unselectedByProducer = null;
-    for (PartitionTransaction first :
-        Iterables.limit(state.getOpenTransactions(), MAX_SCANNED_TRANSACTIONS)) {
-      if (first.getFirstOffset() >= blockedOffset || first.placementNanos > maxPlacementNanos) {
+    for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
+      PartitionTransaction first = transactions.get(0);
+      if (!areEligible(transactions)
+          || !areMovable(transactions, leader.getSequenceState(first.id.producerId()))
+          || !context.deferrals().acquireDeferrals(transactions.size())) {
         break;
       }
-      if (deferrals.containsKey(first.id.producerId())) {
-        continue;
-      }
-      if (!isMovable(first)) {
-        break;
-      }
-      if (unselectedByProducer == null) {
-        unselectedByProducer =
-            state.getOpenTransactions().stream()
-                .limit(MAX_SCANNED_TRANSACTIONS)
-                .collect(Collectors.groupingBy(transaction -> transaction.id.producerId()));
-      }
-      List<PartitionTransaction> transactions = unselectedByProducer.remove(first.id.producerId());
-      if (transactions != null) {
-        if (!areMovable(transactions)
-            || !context.deferrals().acquireDeferrals(transactions.size())) {
-          break;
-        }
-        selected.add(transactions);
+      selected.add(transactions);
+    }
+    return selected;
+  }
+
+  /** Returns the blockers of other producers' records that the rules of order keep in place. */
+  List<PartitionTransaction> selectImmovableBlockers(Set<Long> deferredProducerIds) {
+    if (state.getOpenTransactions().size() > MAX_SCANNED_TRANSACTIONS) {
+      return List.of(); // A producer's unscanned transactions would look as if they had ended.
+    }
+    List<PartitionTransaction> selected = new ArrayList<>(0);
+    for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
+      long producerId = transactions.get(0).id.producerId();
+      // A pending write prevents a deferral only until it is applied.
+      if (areEligible(transactions)
+          && !areMovable(transactions, state.sequences.getState(producerId))) {
+        long blockedOffset = committedBatches.getLastOffsetOfOthers(producerId);
+        long maxPlacementNanos = getMaxPlacementNanos();
+        transactions.stream()
+            .takeWhile(transaction -> isBlocker(transaction, blockedOffset, maxPlacementNanos))
+            .forEach(selected::add);
       }
     }
     return selected;
   }
 
-  /**
-   * A deposed leader serves a transaction as soon as it learns of the commit, and would not know of
-   * its successor's deferral. So a successor needs the permission of the leader that assigned the
-   * offsets.
-   */
-  private boolean isMovable(PartitionTransaction transaction) {
-    TransactionId id = transaction.id;
-    return transaction.isNative
-        && (transaction.placementEpoch == leader.getLeaderEpoch()
-            || transaction.isDeferrableBySuccessors)
-        && context.producers().canLocateWrites(new ProducerEpoch(id.producerId(), id.epoch()))
-        && context.cluster().hasQuorum(GroupIds.getShardGroupId(id.shard()));
+  /** Returns the open transactions of each producer that has a slow blocker, by first offset. */
+  private Collection<List<PartitionTransaction>> groupBlockers(Set<Long> excludedProducerIds) {
+    long maxPlacementNanos = getMaxPlacementNanos();
+    Map<Long, List<PartitionTransaction>> transactionsByProducer = new LinkedHashMap<>();
+    for (PartitionTransaction transaction :
+        Iterables.limit(state.getOpenTransactions(), MAX_SCANNED_TRANSACTIONS)) {
+      long producerId = transaction.id.producerId();
+      boolean isBlocker =
+          isBlocker(transaction, committedBatches.getLastOffset(), maxPlacementNanos);
+      if (!isBlocker && transactionsByProducer.isEmpty()) {
+        break;
+      }
+      if (transactionsByProducer.containsKey(producerId)
+          || (isBlocker && !excludedProducerIds.contains(producerId))) {
+        transactionsByProducer
+            .computeIfAbsent(producerId, unused -> new ArrayList<>())
+            .add(transaction);
+      }
+    }
+    return transactionsByProducer.values();
   }
 
-  /** Returns whether a producer's transactions hold all its writes from the first one's on. */
-  private boolean areMovable(List<PartitionTransaction> transactions) {
-    PartitionTransaction first = transactions.get(0);
-    long batchCount = 0;
+  private long getMaxPlacementNanos() {
+    return context.loop().getMonotonicNanos() - context.deferrals().getDelayNanos();
+  }
+
+  private static boolean isBlocker(
+      PartitionTransaction transaction, long blockedOffset, long maxPlacementNanos) {
+    return transaction.getFirstOffset() < blockedOffset
+        && transaction.placementNanos <= maxPlacementNanos;
+  }
+
+  /** Returns false for the transactions that block readers until they end. */
+  private boolean areEligible(List<PartitionTransaction> transactions) {
     long sizeBytes = 0;
     for (PartitionTransaction transaction : transactions) {
-      if (!isMovable(transaction)) {
+      TransactionId id = transaction.id;
+      if (!transaction.isNative
+          || transaction.placementEpoch < 0
+          || !context.producers().canLocateWrites(new ProducerEpoch(id.producerId(), id.epoch()))
+          || !context.cluster().hasQuorum(GroupIds.getShardGroupId(id.shard()))) {
+        return false;
+      }
+      sizeBytes += transaction.sizeBytes;
+    }
+    return sizeBytes <= Deferral.MAX_BYTES;
+  }
+
+  /**
+   * Returns whether this leader may defer a producer's transactions, and they hold all its writes
+   * from the first one's on.
+   *
+   * <p>A deposed leader serves a transaction as soon as it learns of the commit, and would not know
+   * of its successor's deferral. So a successor needs the permission of the leader that assigned
+   * the offsets.
+   */
+  private boolean areMovable(
+      List<PartitionTransaction> transactions, @Nullable SequenceState sequences) {
+    long batchCount = 0;
+    for (PartitionTransaction transaction : transactions) {
+      if (transaction.placementEpoch != leader.getLeaderEpoch()
+          && !transaction.isDeferrableBySuccessors) {
         return false;
       }
       batchCount += transaction.getBatchCount();
-      sizeBytes += transaction.sizeBytes;
     }
-    SequenceState sequences = leader.getSequenceState(first.id.producerId());
-    return sizeBytes <= Deferral.MAX_BYTES
-        && sequences != null
+    PartitionTransaction first = transactions.get(0);
+    return sequences != null
         && sequences.epoch() == first.id.epoch()
         && sequences.nextSequence() == first.firstSequence + batchCount;
   }

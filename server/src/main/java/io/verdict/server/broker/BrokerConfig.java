@@ -7,6 +7,8 @@ import java.time.Duration;
  *
  * @param deferralDelayPercent scales the age at which a blocker is deferred; or {@link
  *     #NO_DEFERRAL}
+ * @param blockingTimeout how long a blocker that cannot be deferred may hold back other producers'
+ *     records
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
  *     state of fenced epochs is dropped
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
@@ -22,6 +24,7 @@ import java.time.Duration;
  */
 public record BrokerConfig(
     int deferralDelayPercent,
+    Duration blockingTimeout,
     Duration producerRecheckInterval,
     Duration idempotentProducerExpiration,
     Duration retentionCheckInterval,
@@ -37,6 +40,7 @@ public record BrokerConfig(
   public static final BrokerConfig DEFAULT =
       new BrokerConfig(
           100,
+          Duration.ofSeconds(1),
           Duration.ofMinutes(5),
           Duration.ofDays(1),
           Duration.ofSeconds(5),
@@ -48,9 +52,11 @@ public record BrokerConfig(
           129);
 
   /** Replaces the values that an operator can set. */
-  public BrokerConfig withSettings(int deferralDelayPercent, int minRelayBrokerCount) {
+  public BrokerConfig withSettings(
+      int deferralDelayPercent, Duration blockingTimeout, int minRelayBrokerCount) {
     return new BrokerConfig(
         deferralDelayPercent,
+        blockingTimeout,
         producerRecheckInterval,
         idempotentProducerExpiration,
         retentionCheckInterval,

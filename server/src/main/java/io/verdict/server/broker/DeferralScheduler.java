@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import com.google.common.primitives.Longs;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.TransactionTiming;
@@ -30,6 +31,7 @@ final class DeferralScheduler {
   private static final int MAX_BURST_COUNT = 4_096;
   private static final int POLLS_PER_DELAY = 4;
   private static final long MIN_POLL_INTERVAL_NANOS = 1_000_000;
+  private static final long MAX_POLL_INTERVAL_NANOS = 25_000_000;
 
   final EvidenceReader evidenceReader;
   private final EventLoop loop;
@@ -135,7 +137,9 @@ final class DeferralScheduler {
   void schedulePoll(PartitionDeferrals partition) {
     if (polledPartitions.isEmpty()) {
       loop.schedule(
-          Math.max(getDelayNanos() / POLLS_PER_DELAY, MIN_POLL_INTERVAL_NANOS), this::runPolls);
+          Longs.constrainToRange(
+              getDelayNanos() / POLLS_PER_DELAY, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS),
+          this::runPolls);
     }
     polledPartitions.add(partition);
   }

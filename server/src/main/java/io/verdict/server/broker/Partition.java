@@ -315,7 +315,7 @@ public final class Partition {
     }
     writer.completeWrite(index, write, nowNanos);
     if (!write.getKind().isTransactional()) {
-      writer.deferrals.recordCommittedBatch(write.getBaseOffset());
+      writer.deferrals.recordCommittedBatch(write.getProducerId(), write.getBaseOffset());
     }
     if (opened == null) {
       if (write.getKind() == WriteKind.KEYED_TRANSACTIONAL) {

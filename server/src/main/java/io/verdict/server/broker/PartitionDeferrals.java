@@ -24,21 +24,19 @@ import org.jspecify.annotations.Nullable;
 final class PartitionDeferrals {
   private static final int MAX_DEFERRED_TRANSACTIONS = 4_096;
 
-  final VoteSequencer votes;
   private final BrokerContext context;
   private final DeferralScheduler scheduler;
   private final Partition partition;
   private final PartitionLeader leader;
   private final PartitionState state;
+  private final CommittedBatches committedBatches = new CommittedBatches();
   private final BlockerSelector selector;
+  private final BlockingTimeouts blockingTimeouts;
   private final Map<Long, Deferral> deferralsByProducer = new LinkedHashMap<>();
   private final ArrayDeque<HeldRequest> heldRequests = new ArrayDeque<>(0);
 
   /** The read id that the latest held request needs. */
   private long lastHeldReadId;
-
-  /** The highest offset at which a committed batch is known to begin. */
-  private long lastCommittedOffset;
 
   /** The latest blocker that could not be deferred. */
   private @Nullable Blocker immovableBlocker;
@@ -54,8 +52,8 @@ final class PartitionDeferrals {
     this.partition = partition;
     this.leader = leader;
     this.state = state;
-    this.votes = new VoteSequencer(context, this, state);
-    this.selector = new BlockerSelector(context, leader, state);
+    this.selector = new BlockerSelector(context, leader, state, committedBatches);
+    this.blockingTimeouts = new BlockingTimeouts(context, leader);
   }
 
   /** Continues the deferrals of earlier leaders. */
@@ -129,8 +127,8 @@ final class PartitionDeferrals {
   }
 
   /** Notes a batch that readers could have now, if no open transaction preceded it. */
-  void recordCommittedBatch(long baseOffset) {
-    lastCommittedOffset = Math.max(lastCommittedOffset, baseOffset);
+  void recordCommittedBatch(long producerId, long baseOffset) {
+    committedBatches.addBatch(producerId, baseOffset);
     schedulePollIfNeeded();
   }
 
@@ -159,17 +157,17 @@ final class PartitionDeferrals {
         && state.getDeferredTransactionCount() < MAX_DEFERRED_TRANSACTIONS
         && partition.getReplica().getAppendError() == ErrorCode.NONE) {
       selector
-          .selectBlockers(lastCommittedOffset, deferralsByProducer)
+          .selectMovableBlockers(deferralsByProducer.keySet())
           .forEach(transactions -> transactions.forEach(this::addBlocker));
       readOutcomeOfImmovableBlocker();
     }
-    votes.sendDueVotes();
+    blockingTimeouts.checkBlockers(
+        isBlocked() ? selector.selectImmovableBlockers(deferralsByProducer.keySet()) : List.of());
     scheduleAdvance();
     schedulePollIfNeeded();
   }
 
   void close(ErrorCode error) {
-    votes.sendAllVotes();
     deferralsByProducer.values().forEach(this::requeueLaterWrites);
     deferralsByProducer.clear();
     while (!heldRequests.isEmpty()) {
@@ -197,17 +195,13 @@ final class PartitionDeferrals {
   }
 
   private boolean isBlocked() {
-    return lastCommittedOffset > state.getLastStableOffset()
+    return committedBatches.getLastOffset() > state.getLastStableOffset()
         && scheduler.isEnabled()
         && context.supportsVersion(Versions.V2);
   }
 
-  void schedulePollIfNeeded() {
-    if (!isPollScheduled
-        && (isBlocked()
-            || !heldRequests.isEmpty()
-            || hasWaitingDeferral()
-            || votes.hasDelayedVotes())) {
+  private void schedulePollIfNeeded() {
+    if (!isPollScheduled && (isBlocked() || !heldRequests.isEmpty() || hasWaitingDeferral())) {
       isPollScheduled = true;
       scheduler.schedulePoll(this);
     }

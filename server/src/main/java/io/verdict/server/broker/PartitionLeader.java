@@ -235,9 +235,7 @@ final class PartitionLeader {
     Consumer<ErrorCode> onApplied =
         error -> {
           if (error == ErrorCode.NONE) {
-            deferrals.votes.runAfterVote(
-                request.transactionId(),
-                () -> DuplicateWrites.answerDuplicate(partition, request, sequence, previous));
+            DuplicateWrites.answerDuplicate(partition, request, sequence, previous);
           } else {
             request.refuse(error);
           }
@@ -262,10 +260,7 @@ final class PartitionLeader {
         replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
     pendingWrites.add(
         new PendingWrite(
-            lastWriteIndex,
-            baseOffset,
-            context.loop().getMonotonicNanos(),
-            deferrals.votes.orderVote(request, previous)));
+            lastWriteIndex, baseOffset, context.loop().getMonotonicNanos(), request.callback()));
     if (request.kind().isSequenced()) {
       int epoch = request.transactionId().epoch();
       int sequenceCount = request.kind().getSequenceCount(recordCount);
@@ -321,10 +316,10 @@ final class PartitionLeader {
     queueMarker(transaction);
     reportOutcome(transaction);
     locator.onOutcome(transaction.id);
-    deferrals.votes.sendDueVotes();
+    context.monitor().recordDecision(transaction);
     deferrals.scheduleAdvance();
     if (transaction.status == PartitionTransaction.Status.COMMITTED) {
-      deferrals.recordCommittedBatch(transaction.getLastOffset());
+      deferrals.recordCommittedBatch(transaction.id.producerId(), transaction.getLastOffset());
       if (transaction.isNative) {
         context
             .deferrals()

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All transactions are checked at the same interval, so one FIFO queue replaces their timers.
  * Most have ended before their first check, which then costs one field read.
+ *
+ * <p>While a shard is overloaded or has no leader, all its transactions are late, and inquiring
+ * about each would double its work. So a native transaction, whose outcome is pushed, is late only
+ * by comparison with the shard's progress: the opening time of its latest decided transaction.
  */
 final class TransactionMonitor {
 
@@ -29,6 +34,9 @@ final class TransactionMonitor {
 
   /** A shard does not answer about an open transaction, so this many inquiries are the answer. */
   private static final int UNANSWERED_INQUIRY_COUNT = 4;
+
+  /** Inquiries per timer tick that need no sign of a lost push, which an idle shard never gives. */
+  private static final int MAX_PROBES_PER_TICK = 32;
 
   private final EventLoop loop;
   private final ClusterView cluster;
@@ -39,19 +47,26 @@ final class TransactionMonitor {
   /** Recent aborts that arrived before their write was applied. They only save an inquiry. */
   private final Set<TransactionId> earlyAborts = new LinkedHashSet<>();
 
+  /** By shard, the latest {@code openNanos} of a decided transaction. */
+  private final Long2LongHashMap progressNanosByShard = new Long2LongHashMap(Long.MIN_VALUE);
+
+  private int probeCount;
+
   /** The timers of one transaction during one leader epoch. */
   private static final class Watch {
     final PartitionLeader leader;
     final PartitionTransaction transaction;
+    final boolean expectsPush;
     long checkNanos;
     long inquiryNanos;
     long timeoutReplicationNanos;
     int inquiryCount;
     @Nullable AbortReason abortReason;
 
-    Watch(PartitionLeader leader, PartitionTransaction transaction) {
+    Watch(PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
       this.leader = leader;
       this.transaction = transaction;
+      this.expectsPush = expectsPush;
     }
 
     boolean isActive() {
@@ -73,20 +88,40 @@ final class TransactionMonitor {
   void watchTransaction(
       PartitionLeader leader, PartitionTransaction transaction, boolean expectsPush) {
     long nowNanos = loop.getMonotonicNanos();
-    Watch watch = new Watch(leader, transaction);
+    Watch watch = new Watch(leader, transaction, expectsPush);
     TransactionTiming timing = getTiming();
     watch.checkNanos = nowNanos + timing.getCheckIntervalNanos();
     watch.inquiryNanos = nowNanos + timing.getInquiryDelayNanos();
     // The first such entry lets a later leader defer the transaction.
-    boolean mayOutlastCommitCall =
-        transaction.isNative && transaction.deadlineNanos - nowNanos > PromiseLimits.COMMIT_NANOS;
     watch.timeoutReplicationNanos =
         transaction.openNanos
-            + (mayOutlastCommitCall ? timing.getInquiryDelayNanos() : TIMEOUT_REPLICATION_NANOS);
+            + (mayOutlastCommitCall(transaction)
+                ? timing.getInquiryDelayNanos()
+                : TIMEOUT_REPLICATION_NANOS);
     watches.add(watch);
     if (!expectsPush) {
       sendInquiry(watch, nowNanos);
     }
+  }
+
+  void recordDecision(PartitionTransaction transaction) {
+    if (transaction.openNanos > progressNanosByShard.get(transaction.id.shard())) {
+      progressNanosByShard.put(transaction.id.shard(), transaction.openNanos);
+    }
+  }
+
+  /** Returns whether the transaction may be a commit call that its shard has not reached yet. */
+  boolean mayBeWaitingForShard(PartitionTransaction transaction) {
+    return !mayOutlastCommitCall(transaction) && !hasShardPassed(transaction, 0);
+  }
+
+  private boolean mayOutlastCommitCall(PartitionTransaction transaction) {
+    return transaction.isNative
+        && transaction.deadlineNanos - loop.getMonotonicNanos() > PromiseLimits.COMMIT_NANOS;
+  }
+
+  private boolean hasShardPassed(PartitionTransaction transaction, long marginNanos) {
+    return progressNanosByShard.get(transaction.id.shard()) >= transaction.openNanos + marginNanos;
   }
 
   void recordEarlyAbort(TransactionId transactionId) {
@@ -105,12 +140,17 @@ final class TransactionMonitor {
     for (Watch watch : watches) {
       if (watch.isActive() && getShardGroupId(watch) == shardGroupId) {
         watch.inquiryCount = 0;
-        sendInquiry(watch, nowNanos);
+        watch.inquiryNanos = nowNanos;
+        // The lost pushes are those that followed the last one to arrive.
+        if (admitInquiry(watch, -getTiming().getInquiryDelayNanos())) {
+          sendInquiry(watch, nowNanos);
+        }
       }
     }
   }
 
   void runTimers(long nowNanos) {
+    probeCount = 0;
     while (!watches.isEmpty() && watches.getFirst().checkNanos <= nowNanos) {
       Watch watch = watches.removeFirst();
       if (watch.isActive()) {
@@ -124,7 +164,7 @@ final class TransactionMonitor {
   private void checkTransaction(Watch watch, long nowNanos) {
     AbortReason previousReason = watch.abortReason;
     watch.abortReason = findAbortReason(watch, nowNanos);
-    if (nowNanos >= watch.inquiryNanos || (previousReason == null && watch.abortReason != null)) {
+    if (isInquiryDue(watch, nowNanos) || (previousReason == null && watch.abortReason != null)) {
       sendInquiry(watch, nowNanos);
     }
     if (watch.inquiryCount >= UNANSWERED_INQUIRY_COUNT) {
@@ -140,6 +180,25 @@ final class TransactionMonitor {
       watch.leader.appendControlEntry(
           new ControlEntry.RemainingTimeout(watch.transaction.id, (int) remainingMillis));
     }
+  }
+
+  private boolean isInquiryDue(Watch watch, long nowNanos) {
+    TransactionTiming timing = getTiming();
+    long overdueNanos = nowNanos - watch.inquiryNanos;
+    return overdueNanos >= timing.getMaxInquiryPostponementNanos()
+        || (overdueNanos >= 0 && admitInquiry(watch, timing.getPushReorderingNanos()));
+  }
+
+  /**
+   * Returns whether an inquiry is needed, or else fits into this tick's probes.
+   *
+   * @param marginNanos by how much the shard's progress must exceed the transaction's opening time
+   */
+  private boolean admitInquiry(Watch watch, long marginNanos) {
+    return !watch.expectsPush
+        || watch.abortReason != null
+        || hasShardPassed(watch.transaction, marginNanos)
+        || probeCount++ < MAX_PROBES_PER_TICK;
   }
 
   private @Nullable AbortReason findAbortReason(Watch watch, long nowNanos) {

@@ -196,8 +196,7 @@ public final class WriteHandler {
             write.lowestPendingSequence(),
             write.timeoutMillis(),
             batch,
-            callback,
-            connection instanceof VoteSender.VotingConnection);
+            callback);
     if (RecordBatches.isTransactional(batch)
         || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);

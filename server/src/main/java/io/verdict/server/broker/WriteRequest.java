@@ -9,7 +9,6 @@ import io.verdict.protocol.transaction.TransactionId;
  * @param transactionId for a write outside a transaction, only an epoch and, as the producer id,
  *     the key of a {@link SequenceOwner}
  * @param lowestPendingSequence the producer retries no write below this sequence
- * @param carriesCommit whether its acknowledgement is a vote for the commit
  */
 record WriteRequest(
     WriteKind kind,
@@ -18,26 +17,7 @@ record WriteRequest(
     long lowestPendingSequence,
     int timeoutMillis,
     byte[] batch,
-    WriteCallback callback,
-    boolean carriesCommit) {
-  WriteRequest(
-      WriteKind kind,
-      TransactionId transactionId,
-      long sequence,
-      long lowestPendingSequence,
-      int timeoutMillis,
-      byte[] batch,
-      WriteCallback callback) {
-    this(
-        kind,
-        transactionId,
-        sequence,
-        lowestPendingSequence,
-        timeoutMillis,
-        batch,
-        callback,
-        /* carriesCommit= */ false);
-  }
+    WriteCallback callback) {
 
   long getProducerId() {
     return transactionId.producerId();

@@ -52,6 +52,9 @@ public record ComponentConfigs(
             .withSettings(
                 settings.getInteger(
                     Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT, BrokerConfig.NO_DEFERRAL, 100_000),
+                Duration.ofMillis(
+                    settings.getInteger(
+                        Setting.TRANSACTION_BLOCKING_TIMEOUT_MS, 100, Integer.MAX_VALUE)),
                 settings.getInteger(Setting.GATEWAY_RELAY_MIN_BROKERS, 1, Integer.MAX_VALUE)));
   }
 

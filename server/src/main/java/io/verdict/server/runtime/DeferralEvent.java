@@ -9,5 +9,7 @@ public enum DeferralEvent {
   /** They took offsets again before they committed, and block readers. */
   REVOKED,
   /** No majority of their shard's replicas gave a conclusive answer in time. */
-  EVIDENCE_TIMEOUT
+  EVIDENCE_TIMEOUT,
+  /** One could not be deferred, and its abort was requested because it kept blocking readers. */
+  BLOCKING_TIMEOUT
 }

@@ -98,6 +98,33 @@ class OpenTransactionTest {
   }
 
   @Test
+  void backlogOfAShardCausesFewInquiries() {
+    for (int index = 0; index < 3_000; index++) {
+      producer.sendMessage(producer.createWrite("a"));
+    }
+    producer.pingForMillis(2_000);
+    fixture.getLeaderNode().reportRouteChange(GroupIds.getShardGroupId(0));
+    fixture.runForMillis(10);
+
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(3_000);
+    assertThat(shard.inquiryCount).isBetween(1, 600);
+  }
+
+  @Test
+  void inquiresAboutEveryTransactionThatItsShardHasPassed() {
+    for (int index = 0; index < 3_000; index++) {
+      Write write = producer.createWrite("a");
+      producer.sendMessage(write);
+      shard.decideOutcome(write.transactionId(), true);
+    }
+    producer.pingForMillis(250);
+    producer.commitValues("later");
+    producer.pingForMillis(500);
+
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(3_001);
+  }
+
+  @Test
   void newLeaderInquiresAboutTransactionWhoseMarkerWasLost() {
     TransactionId id = producer.writeValues("a").transactionId();
     shard.pushOutcome(id, true);

@@ -22,6 +22,7 @@ final class ScriptedShard {
   final ScriptedControllers controllers = new ScriptedControllers(this);
   boolean isReachable = true;
   int checkCount;
+  int inquiryCount;
 
   private final BrokerFixture fixture;
   private final RecordingConnection connection =
@@ -59,6 +60,7 @@ final class ScriptedShard {
           new ProducerStatus(
               check.requestId(), check.producerId(), check.epoch(), error, Peer.ANONYMOUS));
     } else if (message instanceof InquireOutcome inquiry) {
+      inquiryCount++;
       TransactionId id = inquiry.transactionId();
       AbortReason reason = inquiry.abortReason();
       if (reason != null && outcomes.putIfAbsent(id, false) == null) {

@@ -1,0 +1,28 @@
+package io.verdict.server.broker;
+
+/** The highest base offsets at which a partition leader knows of committed batches. */
+final class CommittedBatches {
+  private long lastOffset;
+  private long lastProducerId;
+
+  /** The highest one among the producers other than {@link #lastProducerId}. */
+  private long otherOffset;
+
+  void addBatch(long producerId, long baseOffset) {
+    if (producerId != lastProducerId) {
+      otherOffset = Math.max(otherOffset, Math.min(baseOffset, lastOffset));
+    }
+    if (baseOffset >= lastOffset) {
+      lastOffset = baseOffset;
+      lastProducerId = producerId;
+    }
+  }
+
+  long getLastOffset() {
+    return lastOffset;
+  }
+
+  long getLastOffsetOfOthers(long producerId) {
+    return producerId == lastProducerId ? otherOffset : lastOffset;
+  }
+}
