@@ -4,10 +4,8 @@ import static io.verdict.server.wal.PagePool.PAGE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.log.LogEntry;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * young collection would copy those objects. The payloads are concatenated in pages, and a position
  * counts their bytes. See journal/optimization.md.
  */
-final class AppliedEntries {
+final class AppliedEntries implements EntrySource {
   private static final int MIN_CAPACITY = 4;
   private static final LogEntry.Type[] TYPES = LogEntry.Type.values();
   private static final int TYPE_BITS = 2;
@@ -60,8 +58,14 @@ final class AppliedEntries {
     resizePages();
   }
 
-  long getFirstIndex() {
+  @Override
+  public long getFirstIndex() {
     return firstIndex;
+  }
+
+  @Override
+  public long getLastIndex() {
+    return lastIndex;
   }
 
   long getPayloadBytes() {
@@ -99,34 +103,43 @@ final class AppliedEntries {
 
   /** Returns a copy of an entry. */
   LogEntry readEntry(long index) {
-    long position = getEndPosition(index - 1);
-    byte[] payload = new byte[(int) (getEndPosition(index) - position)];
-    for (int copiedBytes = 0; copiedBytes < payload.length; ) {
+    byte[] payload = new byte[getPayloadSize(index)];
+    copyPayload(index, ByteBuffer.wrap(payload));
+    return new LogEntry(values[getSlot(index) + TERM], getType(index), payload);
+  }
+
+  @Override
+  public int getPayloadSize(long index) {
+    return (int) (getEndPosition(index) - getEndPosition(index - 1));
+  }
+
+  @Override
+  public void encodeEntry(long index, ByteBuffer target) {
+    Encoding.putEntryHeader(
+        target, values[getSlot(index) + TERM], getType(index), getPayloadSize(index));
+    copyPayload(index, target);
+  }
+
+  private void copyPayload(long index, ByteBuffer target) {
+    long entryEndPosition = getEndPosition(index);
+    for (long position = getEndPosition(index - 1); position < entryEndPosition; ) {
       int pageOffset = (int) (position % PAGE_BYTES);
-      int length = Math.min(payload.length - copiedBytes, PAGE_BYTES - pageOffset);
-      System.arraycopy(getPage(position), pageOffset, payload, copiedBytes, length);
-      copiedBytes += length;
+      int length = (int) Math.min(entryEndPosition - position, PAGE_BYTES - pageOffset);
+      target.put(getPage(position), pageOffset, length);
       position += length;
     }
-    int slot = getSlot(index);
-    int typeIndex = (int) values[slot + END_POSITION_AND_TYPE] & ((1 << TYPE_BITS) - 1);
-    return new LogEntry(values[slot + TERM], TYPES[typeIndex], payload);
+  }
+
+  private LogEntry.Type getType(long index) {
+    return TYPES[(int) values[getSlot(index) + END_POSITION_AND_TYPE] & ((1 << TYPE_BITS) - 1)];
   }
 
   /**
-   * Returns a reader of the entries from {@code fromIndex} on, which another thread may call. Their
-   * pages must not be reused until it has finished.
+   * Returns the entries from {@code fromIndex} on, which another thread may read. Their pages must
+   * not be reused until it has finished.
    */
-  Supplier<List<LogEntry>> shareEntries(long fromIndex) {
-    return new AppliedEntries(this, fromIndex)::readAllEntries;
-  }
-
-  private List<LogEntry> readAllEntries() {
-    List<LogEntry> entries = new ArrayList<>(getSlotCount());
-    for (long index = firstIndex; index <= lastIndex; index++) {
-      entries.add(readEntry(index));
-    }
-    return entries;
+  EntrySource shareEntries(long fromIndex) {
+    return new AppliedEntries(this, fromIndex);
   }
 
   /** Returns whether {@code target} follows every entry that has been removed. */

@@ -29,8 +29,12 @@ final class Encoding {
   }
 
   static void putEntry(ByteBuffer target, LogEntry entry) {
-    target.putLong(entry.term()).put((byte) ENTRY_TYPES.indexOf(entry.type()));
-    target.putInt(entry.payload().length).put(entry.payload());
+    putEntryHeader(target, entry.term(), entry.type(), entry.payload().length);
+    target.put(entry.payload());
+  }
+
+  static void putEntryHeader(ByteBuffer target, long term, LogEntry.Type type, int payloadSize) {
+    target.putLong(term).put((byte) ENTRY_TYPES.indexOf(type)).putInt(payloadSize);
   }
 
   static LogEntry getEntry(ByteBuffer source) throws CorruptStorageException {

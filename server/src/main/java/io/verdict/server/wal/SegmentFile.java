@@ -27,6 +27,8 @@ final class SegmentFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
   private static final int MAGIC = 0x56534547; // "VSEG"
   private static final int SLOT_BYTES = IndexPoint.BYTES + Encoding.CHECKSUM_BYTES;
+  private static final int ENTRY_OVERHEAD_BYTES =
+      Encoding.ENTRY_HEADER_BYTES + Encoding.CHECKSUM_BYTES;
   private static final int BUFFER_BYTES = 256 << 10;
 
   private final Disk.File file;
@@ -57,7 +59,7 @@ final class SegmentFile implements AutoCloseable {
   }
 
   static int getStoredSize(LogEntry entry) {
-    return Encoding.getSize(entry) + Encoding.CHECKSUM_BYTES;
+    return ENTRY_OVERHEAD_BYTES + entry.payload().length;
   }
 
   void writeHead(Snapshot snapshot) throws IOException {
@@ -97,10 +99,10 @@ final class SegmentFile implements AutoCloseable {
   }
 
   /** Writes the segment's last entries and last index points, using {@code buffer} if it fits. */
-  void writeTail(List<LogEntry> entries, List<IndexPoint> points, ByteBuffer buffer)
+  void writeTail(EntrySource entries, List<IndexPoint> points, ByteBuffer buffer)
       throws IOException {
     long startBytes = info.end().entryBytes() - getStoredSize(entries);
-    writeEntries(info.getLastIndex() + 1 - entries.size(), startBytes, entries, buffer);
+    writeEntries(startBytes, entries, buffer);
     if (!points.isEmpty()) {
       int firstSlot = info.pointCount() - points.size();
       ByteBuffer slots = ByteBuffer.allocate(points.size() * SLOT_BYTES);
@@ -144,13 +146,14 @@ final class SegmentFile implements AutoCloseable {
   void repairEntries(long firstIndex, List<LogEntry> entries) throws IOException {
     Cursor cursor = new Cursor(new ReadTarget(ReadTarget.Kind.INDEX, firstIndex), BUFFER_BYTES);
     cursor.skipTo(firstIndex);
-    long endBytes = cursor.entryBytes + getStoredSize(entries);
+    EntrySource source = EntrySource.fromList(firstIndex, entries);
+    long endBytes = cursor.entryBytes + getStoredSize(source);
     check(
         endBytes <= info.end().entryBytes(),
         "Repaired entries from index %s of group %s exceed their segment",
         firstIndex,
         info.groupId());
-    writeEntries(firstIndex, cursor.entryBytes, entries, ByteBuffer.allocate(BUFFER_BYTES));
+    writeEntries(cursor.entryBytes, source, ByteBuffer.allocate(BUFFER_BYTES));
   }
 
   void sync() throws IOException {
@@ -162,22 +165,20 @@ final class SegmentFile implements AutoCloseable {
     file.close();
   }
 
-  private static long getStoredSize(List<LogEntry> entries) {
+  private static long getStoredSize(EntrySource entries) {
     long sizeBytes = 0;
-    for (LogEntry entry : entries) {
-      sizeBytes += getStoredSize(entry);
+    for (long index = entries.getFirstIndex(); index <= entries.getLastIndex(); index++) {
+      sizeBytes += ENTRY_OVERHEAD_BYTES + entries.getPayloadSize(index);
     }
     return sizeBytes;
   }
 
-  private void writeEntries(
-      long firstIndex, long startBytes, List<LogEntry> entries, ByteBuffer initialBuffer)
+  private void writeEntries(long startBytes, EntrySource entries, ByteBuffer initialBuffer)
       throws IOException {
     ByteBuffer buffer = initialBuffer.clear();
     long offset = getEntryOffset(startBytes);
-    long index = firstIndex;
-    for (LogEntry entry : entries) {
-      int sizeBytes = getStoredSize(entry);
+    for (long index = entries.getFirstIndex(); index <= entries.getLastIndex(); index++) {
+      int sizeBytes = ENTRY_OVERHEAD_BYTES + entries.getPayloadSize(index);
       if (sizeBytes > buffer.remaining()) {
         offset += flushBuffer(buffer, offset);
         if (sizeBytes > buffer.capacity()) {
@@ -185,8 +186,8 @@ final class SegmentFile implements AutoCloseable {
         }
       }
       int start = buffer.position();
-      Encoding.putEntry(buffer, entry);
-      Encoding.putChecksum(buffer, start, getChecksumContext(index++));
+      entries.encodeEntry(index, buffer);
+      Encoding.putChecksum(buffer, start, getChecksumContext(index));
     }
     flushBuffer(buffer, offset);
   }
@@ -254,7 +255,7 @@ final class SegmentFile implements AutoCloseable {
       long offset = getEntryOffset(entryBytes);
       ByteBuffer header = window.readRange(offset, Encoding.ENTRY_HEADER_BYTES);
       int payloadBytes = header == null ? -1 : header.getInt(header.limit() - Integer.BYTES);
-      long sizeBytes = (long) Encoding.ENTRY_HEADER_BYTES + payloadBytes + Encoding.CHECKSUM_BYTES;
+      long sizeBytes = (long) ENTRY_OVERHEAD_BYTES + payloadBytes;
       // A damaged length must not cause a large allocation.
       if (payloadBytes < 0 || entryBytes + sizeBytes > getNextPoint().entryBytes()) {
         return null;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +63,7 @@ final class SegmentStore {
   void writeChunk(
       SegmentInfo info,
       @Nullable Snapshot head,
-      Supplier<List<LogEntry>> entries,
+      EntrySource entries,
       List<IndexPoint> points,
       Runnable onWritten) {
     writeWorker.submit(
@@ -73,7 +72,7 @@ final class SegmentStore {
             if (head != null) {
               file.writeHead(head);
             }
-            file.writeTail(entries.get(), points, writeBuffer);
+            file.writeTail(entries, points, writeBuffer);
           }
           unsyncedPaths.add(info.getPath());
           onWritten.run();

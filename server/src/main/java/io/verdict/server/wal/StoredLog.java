@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -276,7 +275,11 @@ final class StoredLog implements GroupLog {
             clock.getTimeMillis());
     LogSegment segment = new LogSegment(info, head, config.indexIntervalBytes());
     segmentStore.writeChunk(
-        info, head, List::of, List.of(), () -> loop.execute(() -> segment.markWritten(info)));
+        info,
+        head,
+        EntrySource.fromList(head.index() + 1, List.of()),
+        List.of(),
+        () -> loop.execute(() -> segment.markWritten(info)));
     return segment;
   }
 
@@ -322,7 +325,7 @@ final class StoredLog implements GroupLog {
     budget.onChunkQueued(heapBytes);
     LogSegment segment = lastSegment;
     long firstIndex = segment.getQueuedInfo().getLastIndex() + 1;
-    Supplier<List<LogEntry>> entries = cache.applied.shareEntries(firstIndex);
+    EntrySource entries = cache.applied.shareEntries(firstIndex);
     List<IndexPoint> points = segment.advanceQueuedInfo();
     SegmentInfo info = segment.getQueuedInfo();
     segmentStore.writeChunk(

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,7 +22,7 @@ class AppliedEntriesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void matchesListThroughGrowthAndEviction(long seed) {
+  void matchesListThroughGrowthAndEviction(long seed) throws CorruptStorageException {
     Random random = new Random(seed);
     List<ModelLog> logs = List.of(new ModelLog(), new ModelLog());
     for (int round = 0; round < 200; round++) {
@@ -31,11 +30,11 @@ class AppliedEntriesTest {
       int sharedIndex = log.expected.size() + 1;
       log.addEntries(random, 1 + random.nextInt(random.nextBoolean() ? 3 : 150));
       int lastSharedIndex = log.expected.size();
-      Supplier<List<LogEntry>> shared = log.actual.shareEntries(sharedIndex);
+      EntrySource shared = log.actual.shareEntries(sharedIndex);
       log.actual.removeThrough(sharedIndex - 1 - random.nextInt(2) * 5L, pool::releasePage);
       log.addEntries(random, random.nextInt(3));
 
-      assertThat(shared.get().stream().map(AppliedEntriesTest::describeEntry).toList())
+      assertThat(decodeEntries(shared).stream().map(AppliedEntriesTest::describeEntry).toList())
           .isEqualTo(
               log.expected.subList(sharedIndex - 1, lastSharedIndex).stream()
                   .map(AppliedEntriesTest::describeEntry)
@@ -46,6 +45,18 @@ class AppliedEntriesTest {
         assertThat(log.actual.getPayloadBytes()).isZero();
       }
     }
+  }
+
+  private static List<LogEntry> decodeEntries(EntrySource source) throws CorruptStorageException {
+    List<LogEntry> entries = new ArrayList<>();
+    for (long index = source.getFirstIndex(); index <= source.getLastIndex(); index++) {
+      ByteBuffer buffer =
+          ByteBuffer.allocate(Encoding.ENTRY_HEADER_BYTES + source.getPayloadSize(index));
+      source.encodeEntry(index, buffer);
+      assertThat(buffer.remaining()).isZero();
+      entries.add(Encoding.getEntry(buffer.flip()));
+    }
+    return entries;
   }
 
   private static List<Object> describeEntry(LogEntry entry) {
