@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
@@ -9,6 +10,9 @@ import java.util.List;
 
 /** A replica's role as the follower of one term's leader. */
 final class Follower implements Role {
+  private static final long APPLY_INTERVAL_NANOS = 2 * RaftHost.POLL_INTERVAL_NANOS;
+  private static final int APPLY_BATCH_BYTES = 32 << 10;
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -20,6 +24,8 @@ final class Follower implements Role {
   private long matchIndex;
 
   private long acknowledgedIndex;
+  private long lastApplyNanos;
+  private int receivedBytesSinceApply;
 
   Follower(RaftHost host, RaftReplica replica, int leaderId, Connection connection) {
     this.host = host;
@@ -60,7 +66,9 @@ final class Follower implements Role {
     List<LogEntry> entries = busy ? List.of() : append.entries();
     log.mergeEntries(previousIndex, entries);
     matchIndex = Math.max(matchIndex, previousIndex + entries.size());
-    log.commitEntries(Math.min(append.commitIndex(), matchIndex));
+    if (isApplyDue(entries)) {
+      log.commitEntries(Math.min(append.commitIndex(), matchIndex));
+    }
     if (replica.isClosed()) {
       return;
     }
@@ -73,6 +81,24 @@ final class Follower implements Role {
     } else if (synced || append.respondNow()) {
       sendResponse(AppendStatus.ACCEPTED, 0);
     }
+  }
+
+  /**
+   * Nothing reads a partition's follower, so it applies its entries in batches, which share their
+   * cache misses. When the writes stop, the leader sends the last commit index in an empty append.
+   */
+  private boolean isApplyDue(List<LogEntry> entries) {
+    long nowNanos = connection.getLastReceiveNanos();
+    receivedBytesSinceApply += ReplicaLog.getSizeBytes(entries);
+    if (GroupIds.isPartition(replica.getGroupId())
+        && !entries.isEmpty()
+        && receivedBytesSinceApply < APPLY_BATCH_BYTES
+        && nowNanos - lastApplyNanos < APPLY_INTERVAL_NANOS) {
+      return false;
+    }
+    lastApplyNanos = nowNanos;
+    receivedBytesSinceApply = 0;
+    return true;
   }
 
   /**

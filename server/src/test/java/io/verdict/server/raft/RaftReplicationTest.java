@@ -1,4 +1,7 @@
 package io.verdict.server.raft;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 import static io.verdict.server.raft.RaftTestCluster.DROP_NOTHING;
 import static io.verdict.server.raft.RaftTestCluster.PARTITION;
@@ -56,6 +59,35 @@ class RaftReplicationTest {
     assertThat(getMessages(Append.class)).hasSize(2).allMatch(a -> a.entries().size() == 100);
     assertThat(cluster.getNode(0).witnessedPositions)
         .containsEntry(1, cluster.getNode(1).store.getSyncedWalPosition());
+  }
+
+  @Test
+  void followerOfBusyPartitionAppliesInBatchesOf200Millis() {
+    Replica leader = startPartition(RaftConfig.DEFAULT);
+    Replica follower = cluster.getReplica(1, PARTITION);
+    Set<Long> appliedIndexes = new HashSet<>();
+
+    for (int i = 0; i < 100; i++) {
+      leader.appendEntry(cluster.createCommand());
+      cluster.runForMillis(10);
+      appliedIndexes.add(follower.getAppliedIndex());
+      assertThat(leader.getLastIndex() - follower.getAppliedIndex()).isBetween(1L, 22L);
+    }
+
+    assertThat(appliedIndexes).hasSize(5);
+    cluster.runForMillis(250);
+    assertThat(follower.getAppliedIndex()).isEqualTo(leader.getLastIndex());
+  }
+
+  @Test
+  void followerAppliesLargeEntriesAtOnce() {
+    Replica leader = startPartition(RaftConfig.DEFAULT);
+
+    for (int i = 0; i < 5; i++) {
+      leader.appendEntry(Arrays.copyOf(cluster.createCommand(), 32 << 10));
+      cluster.runForMillis(10);
+      assertThat(cluster.getReplica(1, PARTITION).getAppliedIndex()).isEqualTo(leader.getLastIndex() - 1);
+    }
   }
 
   @Test
