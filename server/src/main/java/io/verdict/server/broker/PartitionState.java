@@ -6,9 +6,7 @@ import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.PartitionTransaction.Status;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,19 +23,18 @@ final class PartitionState {
   final KeyedRecords keyedRecords;
   final CompactedLog compactedLog;
 
-  /** By first offset. The first one holds the last stable offset. */
-  private final Map<TransactionId, PartitionTransaction> openTransactions = new LinkedHashMap<>();
+  /** The open ones are in offset order, and the first of them holds the last stable offset. */
+  private final TransactionTable unmarkedTransactions = new TransactionTable();
 
   /** Undecided transactions, none of whose batches has offsets. */
   private final Map<TransactionId, PartitionTransaction> deferredTransactions =
       new LinkedHashMap<>();
 
-  /** Transactions with a known outcome whose marker has not been applied. */
-  private final Map<TransactionId, PartitionTransaction> decidedTransactions =
-      new LinkedHashMap<>();
-
   /** The first offset of each leader epoch that has records. */
   private final ArrayDeque<EpochOffset> leaderEpochs;
+
+  /** The last of those epochs, or -1. This copy saves each write three cache misses. */
+  private long lastWriteEpoch;
 
   private long nextOffset;
   private long maxTimestamp;
@@ -62,6 +59,7 @@ final class PartitionState {
     nextOffset = snapshot.nextOffset();
     maxTimestamp = snapshot.maxTimestamp();
     leaderEpochs = new ArrayDeque<>(snapshot.leaderEpochs());
+    lastWriteEpoch = leaderEpochs.isEmpty() ? -1 : leaderEpochs.getLast().leaderEpoch();
     abortedBatches = snapshot.decodeAbortedBatches();
     sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
     keyedRecords = new KeyedRecords(snapshot.keyedRecords(), snapshot.unstableKeyedWrites());
@@ -80,8 +78,12 @@ final class PartitionState {
       if (decoded instanceof PartitionSnapshot.Version2 version2) {
         transaction.restoreDetail(version2.details().get(index), nowNanos);
       }
-      (transaction.hasOffsets() ? openTransactions : deferredTransactions)
-          .put(stored.id(), transaction);
+      unmarkedTransactions.addTransaction(transaction);
+      if (transaction.hasOffsets()) {
+        unmarkedTransactions.appendOpen(transaction);
+      } else {
+        deferredTransactions.put(stored.id(), transaction);
+      }
     }
   }
 
@@ -91,10 +93,7 @@ final class PartitionState {
   }
 
   byte[] createSnapshot() {
-    List<PartitionTransaction> transactions = new ArrayList<>(getOpenTransactions());
-    transactions.addAll(deferredTransactions.values());
-    transactions.addAll(getDecidedTransactions());
-    transactions.sort(Comparator.comparingLong(PartitionTransaction::getFirstOffset));
+    List<PartitionTransaction> transactions = unmarkedTransactions.listTransactions();
     PartitionSnapshot.Version1 base =
         new PartitionSnapshot.Version1(
             nextOffset,
@@ -128,7 +127,8 @@ final class PartitionState {
         baseOffset == nextOffset, "Write has baseOffset=%d, expected %d", baseOffset, nextOffset);
     nextOffset = write.getEndOffset();
     maxTimestamp = Math.max(maxTimestamp, write.getMaxTimestamp());
-    if (leaderEpochs.isEmpty() || leaderEpochs.getLast().leaderEpoch() != term) {
+    if (term != lastWriteEpoch) {
+      lastWriteEpoch = term;
       leaderEpochs.add(new EpochOffset(Math.toIntExact(term), baseOffset));
     }
     WriteKind kind = write.getKind();
@@ -192,6 +192,7 @@ final class PartitionState {
     transaction = new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos);
     transaction.applyTimeout(write.getTimeoutMillis(), nowNanos);
     transaction.sizeBytes = write.getBatchSize();
+    unmarkedTransactions.addTransaction(transaction);
     placeTransaction(transaction, write, term, nowNanos);
     return transaction;
   }
@@ -202,7 +203,7 @@ final class PartitionState {
     transaction.isDeferrableBySuccessors = false;
     transaction.placementNanos = nowNanos;
     transaction.firstSequence = firstWrite.getSequence();
-    openTransactions.put(transaction.id, transaction);
+    unmarkedTransactions.appendOpen(transaction);
   }
 
   private void deferTransaction(TransactionId id) {
@@ -213,7 +214,7 @@ final class PartitionState {
     enableSnapshotVersion2();
     hideBatches(transaction);
     transaction.deferBatches();
-    if (openTransactions.remove(id) != null) {
+    if (unmarkedTransactions.removeOpen(transaction)) {
       deferredTransactions.put(id, transaction);
     }
   }
@@ -238,22 +239,17 @@ final class PartitionState {
     }
   }
 
-  private @Nullable PartitionTransaction removeUndecided(TransactionId id) {
-    PartitionTransaction transaction = openTransactions.remove(id);
-    return transaction != null ? transaction : deferredTransactions.remove(id);
-  }
-
   /**
    * Records an outcome ahead of its marker.
    *
    * @return the transaction if it was open, otherwise null
    */
   @Nullable PartitionTransaction recordOutcome(TransactionId id, boolean committed) {
-    PartitionTransaction transaction = removeUndecided(id);
-    if (transaction != null) {
-      setOutcome(transaction, committed);
-      decidedTransactions.put(id, transaction);
+    PartitionTransaction transaction = findTransaction(id);
+    if (transaction == null || !transaction.isOpen()) {
+      return null;
     }
+    setOutcome(transaction, committed);
     return transaction;
   }
 
@@ -282,12 +278,10 @@ final class PartitionState {
   }
 
   private void applyMarker(TransactionId id, boolean committed) {
-    PartitionTransaction transaction = decidedTransactions.remove(id);
-    if (transaction == null) {
-      transaction = removeUndecided(id);
-    }
+    PartitionTransaction transaction = findTransaction(id);
     if (transaction != null) {
       setOutcome(transaction, committed);
+      unmarkedTransactions.removeTransaction(transaction);
     }
   }
 
@@ -303,6 +297,9 @@ final class PartitionState {
         "Commit of %s, which lacks offsets",
         transaction.id);
     transaction.status = status;
+    if (!unmarkedTransactions.removeOpen(transaction)) {
+      deferredTransactions.remove(transaction.id);
+    }
     if (!committed) {
       hideBatches(transaction);
     }
@@ -325,20 +322,17 @@ final class PartitionState {
 
   /** Returns a transaction that has no marker yet, or null. */
   @Nullable PartitionTransaction findTransaction(TransactionId id) {
-    PartitionTransaction transaction = openTransactions.get(id);
-    if (transaction == null && !deferredTransactions.isEmpty()) {
-      transaction = deferredTransactions.get(id);
-    }
-    return transaction != null ? transaction : decidedTransactions.get(id);
+    return unmarkedTransactions.findTransaction(id);
   }
 
   boolean isOpen(TransactionId id) {
-    return openTransactions.containsKey(id);
+    PartitionTransaction transaction = findTransaction(id);
+    return transaction != null && transaction.isOpen() && transaction.hasOffsets();
   }
 
   /** Returns the open transactions, and then the deferred ones. */
   Iterable<PartitionTransaction> getUndecidedTransactions() {
-    return Iterables.concat(openTransactions.values(), deferredTransactions.values());
+    return Iterables.concat(getOpenTransactions(), deferredTransactions.values());
   }
 
   int getDeferredTransactionCount() {
@@ -346,15 +340,18 @@ final class PartitionState {
   }
 
   Collection<PartitionTransaction> getOpenTransactions() {
-    return openTransactions.values();
+    return unmarkedTransactions.getOpenTransactions();
   }
 
+  /** Returns the transactions with a known outcome whose marker has not been applied. */
   Collection<PartitionTransaction> getDecidedTransactions() {
-    return decidedTransactions.values();
+    List<PartitionTransaction> transactions = unmarkedTransactions.listTransactions();
+    transactions.removeIf(PartitionTransaction::isOpen);
+    return transactions;
   }
 
   int getUnmarkedTransactionCount() {
-    return openTransactions.size() + deferredTransactions.size() + decidedTransactions.size();
+    return unmarkedTransactions.getSize();
   }
 
   long getNextOffset() {
@@ -366,9 +363,8 @@ final class PartitionState {
   }
 
   long getLastStableOffset() {
-    return openTransactions.isEmpty()
-        ? nextOffset
-        : openTransactions.values().iterator().next().getFirstOffset();
+    PartitionTransaction first = unmarkedTransactions.getFirstOpen();
+    return first == null ? nextOffset : first.getFirstOffset();
   }
 
   /** Returns the first offset of a transaction without a marker, or else the next offset. */

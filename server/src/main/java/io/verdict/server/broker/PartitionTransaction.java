@@ -3,6 +3,7 @@ package io.verdict.server.broker;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that has records in a partition, and no marker yet. */
 final class PartitionTransaction {
@@ -39,6 +40,11 @@ final class PartitionTransaction {
 
   /** The write sequence of that batch. */
   long firstSequence;
+
+  // The links of its TransactionTable.
+  @Nullable PartitionTransaction nextInChain;
+  @Nullable PartitionTransaction previousOpen;
+  @Nullable PartitionTransaction nextOpen;
 
   /** The remaining timeout that the log last stated. */
   private int loggedTimeoutMillis = UNKNOWN_TIMEOUT;

@@ -2,14 +2,17 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.transaction.TransactionId;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A view of the log entry of a write: a fixed header, then the record batch exactly as consumers
  * receive it. The first byte is the {@link WriteKind}, and also identifies the layout.
  */
-@SuppressWarnings("ByteBufferBackingArray") // The buffer wraps a whole array.
+@SuppressWarnings("ByteBufferBackingArray") // The buffers wrap whole arrays.
 final class WriteEntry {
   private static final int PRODUCER_ID = 1;
   private static final int EPOCH = 9;
@@ -20,10 +23,16 @@ final class WriteEntry {
   private static final int BATCH = 34;
   private static final WriteKind[] KINDS = WriteKind.values();
 
-  private final ByteBuffer payload;
+  // A ByteBuffer for each entry would be a twentieth of a broker's allocation.
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private final byte[] payload;
 
   WriteEntry(byte[] payload) {
-    this.payload = ByteBuffer.wrap(payload);
+    this.payload = payload;
   }
 
   /** Returns the write in {@code entry}, or null if it is another kind of entry. */
@@ -54,7 +63,7 @@ final class WriteEntry {
   /** Returns the entry that moves this write to {@code baseOffset}. */
   @SuppressWarnings("EnumOrdinal")
   byte[] encodeCopy(long baseOffset, int leaderEpoch) {
-    return ByteBuffer.wrap(payload.array().clone())
+    return ByteBuffer.wrap(payload.clone())
         .put(0, (byte) WriteKind.MOVED.ordinal())
         .putLong(BATCH + RecordBatches.BASE_OFFSET, baseOffset)
         .putInt(BATCH + RecordBatches.LEADER_EPOCH, leaderEpoch)
@@ -62,43 +71,43 @@ final class WriteEntry {
   }
 
   byte[] getPayload() {
-    return payload.array();
+    return payload;
   }
 
   WriteKind getKind() {
-    return KINDS[payload.get(0)];
+    return KINDS[payload[0]];
   }
 
   long getProducerId() {
-    return payload.getLong(PRODUCER_ID);
+    return (long) LONGS.get(payload, PRODUCER_ID);
   }
 
   int getEpoch() {
-    return payload.getInt(EPOCH);
+    return (int) INTS.get(payload, EPOCH);
   }
 
   TransactionId getTransactionId() {
     return new TransactionId(
         getProducerId(),
         getEpoch(),
-        Byte.toUnsignedInt(payload.get(SHARD)),
-        payload.getLong(TRANSACTION_SEQUENCE));
+        Byte.toUnsignedInt(payload[SHARD]),
+        (long) LONGS.get(payload, TRANSACTION_SEQUENCE));
   }
 
   long getSequence() {
-    return payload.getLong(SEQUENCE);
+    return (long) LONGS.get(payload, SEQUENCE);
   }
 
   int getTimeoutMillis() {
-    return payload.getInt(TIMEOUT_MILLIS);
+    return (int) INTS.get(payload, TIMEOUT_MILLIS);
   }
 
   long getBaseOffset() {
-    return payload.getLong(BATCH + RecordBatches.BASE_OFFSET);
+    return (long) LONGS.get(payload, BATCH + RecordBatches.BASE_OFFSET);
   }
 
   int getRecordCount() {
-    return payload.getInt(BATCH + RecordBatches.RECORD_COUNT);
+    return (int) INTS.get(payload, BATCH + RecordBatches.RECORD_COUNT);
   }
 
   /** Returns the offset after the last record. */
@@ -107,15 +116,15 @@ final class WriteEntry {
   }
 
   long getMaxTimestamp() {
-    return payload.getLong(BATCH + RecordBatches.MAX_TIMESTAMP);
+    return (long) LONGS.get(payload, BATCH + RecordBatches.MAX_TIMESTAMP);
   }
 
   int getBatchSize() {
-    return payload.capacity() - BATCH;
+    return payload.length - BATCH;
   }
 
   /** Returns the batch without copying it. */
   ByteBuffer getBatch() {
-    return payload.slice(BATCH, getBatchSize());
+    return ByteBuffer.wrap(payload).slice(BATCH, getBatchSize());
   }
 }
