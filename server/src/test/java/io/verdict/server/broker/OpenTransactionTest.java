@@ -178,6 +178,7 @@ class OpenTransactionTest {
     assertThat(shard.outcomes).isEmpty();
     assertThat(fixture.getLeader().hasResolvedInheritedTransactions()).isTrue();
     shard.pushOutcome(id, true);
+    fixture.runForMillis(2); // The leader confirms its leadership first.
     assertThat(fixture.readValues()).containsExactly("a");
   }
 
