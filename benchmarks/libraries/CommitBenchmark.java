@@ -13,13 +13,16 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** Times serial three-topic transactions through Kafka's interface, with default properties. */
 public final class CommitBenchmark {
   /**
-   * Arguments: bootstrap servers, "stock" or "native", the seconds of warm-up and of measurement.
+   * Arguments: bootstrap servers, "stock", "stock-backoff-10" or "native", the seconds of warm-up
+   * and of measurement.
    */
   public static void main(String[] arguments) {
     Map<String, Object> properties =
         Map.of(
             "bootstrap.servers",
             arguments[0],
+            "retry.backoff.ms",
+            arguments[1].equals("stock-backoff-10") ? 10 : 100,
             "transactional.id",
             "benchmark",
             "key.serializer",

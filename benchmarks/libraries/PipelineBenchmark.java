@@ -31,7 +31,7 @@ import org.apache.kafka.streams.StreamsConfig;
  * steady rate for the latency. It fails unless each record arrives exactly once.
  */
 public final class PipelineBenchmark {
-  private static final int BURST_COUNT = 2_000_000;
+  private static final int BURST_COUNT = 1_000_000;
   private static final int STEADY_COUNT = 5_000;
   private static final long STEADY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int KEY_COUNT = 10_000;
@@ -42,7 +42,9 @@ public final class PipelineBenchmark {
 
   private record Pipeline(IntConsumer input, Runnable flush, String outputTopic) {}
 
-  /** Arguments: bootstrap servers, and "streams", "connect" or "mirror-maker". */
+  /**
+   * Arguments: bootstrap servers, and "streams", "connect", "connect-backoff-10" or "mirror-maker".
+   */
   public static void main(String[] arguments) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
@@ -53,7 +55,8 @@ public final class PipelineBenchmark {
     Pipeline pipeline =
         switch (arguments[1]) {
           case "streams" -> startStreams(servers);
-          case "connect" -> startConnect(servers);
+          case "connect" -> startConnect(servers, 100);
+          case "connect-backoff-10" -> startConnect(servers, 10);
           default -> startMirrorMaker(servers);
         };
     new PipelineBenchmark().runBenchmark(servers, pipeline);
@@ -156,7 +159,7 @@ public final class PipelineBenchmark {
   }
 
   /** An exactly-once file source in distributed mode. */
-  private static Pipeline startConnect(String servers) throws IOException {
+  private static Pipeline startConnect(String servers, int retryBackoffMillis) throws IOException {
     PrintWriter file = new PrintWriter("connect-input", StandardCharsets.UTF_8);
     Herder herder =
         new ConnectDistributed()
@@ -164,6 +167,7 @@ public final class PipelineBenchmark {
                 parseProperties(
                     """
         bootstrap.servers=%s
+        producer.retry.backoff.ms=%d
         group.id=connect
         listeners=http://127.0.0.1:0
         plugin.discovery=service_load
@@ -174,7 +178,7 @@ public final class PipelineBenchmark {
         key.converter=org.apache.kafka.connect.storage.StringConverter
         value.converter=org.apache.kafka.connect.storage.StringConverter
         """
-                        .formatted(servers)))
+                        .formatted(servers, retryBackoffMillis)))
             .herder();
     herder.putConnectorConfig(
         "source",

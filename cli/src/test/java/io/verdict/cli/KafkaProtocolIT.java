@@ -65,6 +65,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that a stock client sends only in a race, or never. */
@@ -272,6 +273,24 @@ class KafkaProtocolIT {
     assertThat(receiveProduce().errorMessage()).contains("transaction protocol V1");
     produceTransactional("v1", producerId, 0);
     assertThat(endTransaction("v1", producerId, 0, true).errorCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NONE", "false, CONCURRENT_TRANSACTIONS"})
+  void letsKafkaStreamsCommitButNotAbortWithoutARetry(boolean commit, Errors expected)
+      throws IOException {
+    String name = "streams-" + commit;
+    createTopic(name, 1);
+    client.setClientId("application-StreamThread-1-producer");
+    long producerId = initProducer(name);
+    produceTransactional(name, producerId, 0);
+
+    assertThat(
+            client
+                .exchangeRequest(
+                    createEnd(name, producerId, 0, commit), 5, EndTxnResponseData.class)
+                .errorCode())
+        .isEqualTo(expected.code());
   }
 
   @Test

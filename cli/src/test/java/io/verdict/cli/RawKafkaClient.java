@@ -18,6 +18,7 @@ final class RawKafkaClient implements AutoCloseable {
   private final DataInputStream input;
   private final ArrayDeque<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private int nextCorrelationId;
+  private String clientId = "test";
 
   RawKafkaClient(Address address) throws IOException {
     this(new Socket(address.host(), address.port()));
@@ -39,10 +40,14 @@ final class RawKafkaClient implements AutoCloseable {
         .array();
   }
 
+  void setClientId(String clientId) {
+    this.clientId = clientId;
+  }
+
   void sendRequest(ApiMessage request, int version) throws IOException {
     RequestHeader header =
         new RequestHeader(
-            ApiKeys.forId(request.apiKey()), (short) version, "test", nextCorrelationId++);
+            ApiKeys.forId(request.apiKey()), (short) version, clientId, nextCorrelationId++);
     pendingHeaders.add(header);
     sendBytes(encodeFrame(header, request));
   }

@@ -188,7 +188,22 @@ public final class PartitionCleaner {
   private void queuePass(TopicConfig config) {
     if (!isPassQueued && !hasOversizedBatch) {
       isPassQueued = true;
-      context.compactions().addPass(onEnded -> startPass(config, error -> endPass(error, onEnded)));
+      long compactedOffset = log.getEndOffset();
+      context
+          .compactions()
+          .addPass(
+              onEnded ->
+                  startPass(
+                      config,
+                      error -> {
+                        endPass(error, onEnded);
+                        if (error == ErrorCode.NONE
+                            && log.getEndOffset() > compactedOffset
+                            && isCurrent(config)) {
+                          // A pass ends early when its table of keys is full.
+                          runMaintenance(config);
+                        }
+                      }));
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,27 @@ class CompactionTest {
     topic.appendRecords("a=3", "a=4");
     topic.runCompaction();
     assertThat(topic.readRecords().values()).containsExactly("a=2", "a=3", "a=4");
+  }
+
+  @Test
+  void startsTheNextPassAtOnceIfTheTableOfKeysWasFull() {
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    for (int firstKey = 0; firstKey < 800_000; firstKey += 20_000) {
+      topic.appendRecords(
+          IntStream.range(firstKey, firstKey + 20_000)
+              .mapToObj(key -> key + "=1")
+              .toArray(String[]::new));
+    }
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "0");
+    cluster.simulator.runUntil(
+        () -> topic.getCompactedLog().getEndOffset() >= 700_000, Duration.ofMinutes(2));
+    long firstChunkIndex = topic.getCompactedLog().getChunks().iterator().next().index();
+
+    cluster.runForMillis(1_500);
+
+    assertThat(topic.getCompactedLog().getChunks().iterator().next().index())
+        .isGreaterThan(firstChunkIndex);
   }
 
   @Test

@@ -62,9 +62,11 @@ public final class KafkaRequest {
     if (isProtocolV1Write()) {
       return Errors.UNKNOWN_PRODUCER_ID.code();
     }
-    return STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find()
-        ? Errors.INVALID_PRODUCER_EPOCH.code()
-        : error.code();
+    return isFromKafkaStreams() ? Errors.INVALID_PRODUCER_EPOCH.code() : error.code();
+  }
+
+  public boolean isFromKafkaStreams() {
+    return STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find();
   }
 
   /** Returns whether this is a write whose version does not name its transaction. */

@@ -50,13 +50,18 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       protocolV1.endTransaction(request, data);
     } else if (!CoordinatorRequests.isCoordinator(loop)) {
       sendError(request, Errors.NOT_COORDINATOR);
-    } else if (!isResumed(request)
-        && loop.node.isEndTxnRetryRequired()
-        && !request.getConnection().recordEndTxn(data)) {
+    } else if (mayOvertakeRecords(request, data) && !request.getConnection().recordEndTxn(data)) {
       sendError(request, Errors.CONCURRENT_TRANSACTIONS);
     } else {
       decideTransaction(request, data);
     }
+  }
+
+  /** Kafka Streams flushes before it commits, but not before it aborts. */
+  private boolean mayOvertakeRecords(KafkaRequest request, EndTxnRequestData data) {
+    return loop.node.isEndTxnRetryRequired()
+        && !isResumed(request)
+        && !(data.committed() && request.isFromKafkaStreams());
   }
 
   private void decideTransaction(KafkaRequest request, EndTxnRequestData data) {
