@@ -33,16 +33,21 @@ final class VoteSender implements ClusterView.Listener {
 
   private static final long UNDECIDED = Long.MAX_VALUE;
 
+  /** Has all that a periodic scan reads, since by then each further object is a cache miss. */
   private static final class SentVote {
     final int groupId;
+    final int shard;
+    final @Nullable PartitionTransaction transaction;
     final WriteVote vote;
     final long sendTick;
 
     /** The tick at which the partition was first seen to have the outcome. */
     long decisionTick = UNDECIDED;
 
-    SentVote(int groupId, WriteVote vote, long sendTick) {
+    SentVote(int groupId, @Nullable PartitionTransaction transaction, WriteVote vote, long sendTick) {
       this.groupId = groupId;
+      this.shard = vote.transactionId().shard();
+      this.transaction = transaction;
       this.vote = vote;
       this.sendTick = sendTick;
     }
@@ -110,7 +115,7 @@ final class VoteSender implements ClusterView.Listener {
     if (sentVotes.size() == MAX_RETAINED_VOTES) {
       sentVotes.removeFirst();
     }
-    sentVotes.add(new SentVote(groupId, vote, tickCount));
+    sentVotes.add(new SentVote(groupId, findTransaction(groupId, vote), vote, tickCount));
   }
 
   private void sendVote(WriteVote vote) {
@@ -130,7 +135,7 @@ final class VoteSender implements ClusterView.Listener {
     for (SentVote sent : sentVotes) {
       if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
         sent.decisionTick = tickCount;
-        lastDecisionTickByShard.put(sent.vote.transactionId().shard(), tickCount);
+        lastDecisionTickByShard.put(sent.shard, tickCount);
       }
     }
     long expiredTick =
@@ -139,15 +144,22 @@ final class VoteSender implements ClusterView.Listener {
         sent ->
             sent.sendTick < expiredTick
                 || sent.decisionTick
-                    < lastDecisionTickByShard.get(sent.vote.transactionId().shard()) - 1);
+                    < lastDecisionTickByShard.get(sent.shard) - 1);
     tickCount++;
   }
 
   private boolean isUndecided(SentVote sent) {
-    Partition partition = getPartition.apply(sent.groupId);
-    PartitionTransaction transaction =
-        partition == null ? null : partition.getState().findTransaction(sent.vote.transactionId());
-    return transaction != null && transaction.status == PartitionTransaction.Status.OPEN;
+    if (sent.transaction != null && !sent.transaction.isOpen()) {
+      return false;
+    }
+    // A snapshot may have replaced the partition's state.
+    PartitionTransaction current = findTransaction(sent.groupId, sent.vote);
+    return current != null && current.isOpen();
+  }
+
+  private @Nullable PartitionTransaction findTransaction(int groupId, WriteVote vote) {
+    Partition partition = getPartition.apply(groupId);
+    return partition == null ? null : partition.getState().findTransaction(vote.transactionId());
   }
 
   /** Gives every loop of every broker an equal share of a shard's packet rate. */

@@ -1,7 +1,4 @@
 package io.verdict.server.raft;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 
 import static io.verdict.server.raft.RaftTestCluster.DROP_NOTHING;
 import static io.verdict.server.raft.RaftTestCluster.PARTITION;
@@ -18,7 +15,10 @@ import io.verdict.protocol.message.RaftMessage.Heartbeat;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -86,7 +86,8 @@ class RaftReplicationTest {
     for (int i = 0; i < 5; i++) {
       leader.appendEntry(Arrays.copyOf(cluster.createCommand(), 32 << 10));
       cluster.runForMillis(10);
-      assertThat(cluster.getReplica(1, PARTITION).getAppliedIndex()).isEqualTo(leader.getLastIndex() - 1);
+      assertThat(cluster.getReplica(1, PARTITION).getAppliedIndex())
+          .isEqualTo(leader.getLastIndex() - 1);
     }
   }
 
