@@ -41,7 +41,7 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <!-- Within this build, Maven still lists what verdict-client has shaded. -->
-              <excludeGroupIds>io.netty,org.agrona</excludeGroupIds>
+              <excludeGroupIds>io.netty,org.agrona,org.ow2.asm</excludeGroupIds>
               <excludeArtifactIds>verdict-client-core,verdict-protocol</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <stripVersion>true</stripVersion>

@@ -69,6 +69,7 @@
               <include>io.verdict</include>
               <include>io.netty</include>
               <include>org.agrona</include>
+              <include>org.ow2.asm</include>
             </includes>
           </artifactSet>
           <filters>
@@ -107,6 +108,10 @@
             <relocation>
               <pattern>org.agrona</pattern>
               <shadedPattern>io.verdict.shaded.org.agrona</shadedPattern>
+            </relocation>
+            <relocation>
+              <pattern>org.objectweb.asm</pattern>
+              <shadedPattern>io.verdict.shaded.org.objectweb.asm</shadedPattern>
             </relocation>
             <relocation>
               <!-- The packages that are unpacked below. -->

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.UUID;
 
 /** Reads untrusted bytes. Every failure is a {@link MalformedDataException}. */
-final class ByteReader {
+public final class ByteReader {
   private static final int MAX_NESTING_DEPTH = 32;
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
@@ -35,36 +35,36 @@ final class ByteReader {
     nestingDepth--;
   }
 
-  boolean readBoolean() {
+  public boolean readBoolean() {
     return readIndex(2) == 1;
   }
 
-  byte readByte() {
+  public byte readByte() {
     return array[advancePosition(1)];
   }
 
-  short readShort() {
+  public short readShort() {
     return (short) checkRange(readLong(), Short.MIN_VALUE, Short.MAX_VALUE);
   }
 
-  int readInt() {
+  public int readInt() {
     return (int) checkRange(readLong(), Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
-  long readLong() {
+  public long readLong() {
     long zigzag = readUnsigned();
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
-  double readDouble() {
+  public double readDouble() {
     return Double.longBitsToDouble(readFixedLong());
   }
 
-  UUID readUuid() {
+  public UUID readUuid() {
     return new UUID(readFixedLong(), readFixedLong());
   }
 
-  String readString() {
+  public String readString() {
     int length = readLength();
     int start = advancePosition(length);
     String value = new String(array, start, length, StandardCharsets.UTF_8);
@@ -78,12 +78,12 @@ final class ByteReader {
     return value;
   }
 
-  byte[] readBytes() {
+  public byte[] readBytes() {
     int start = advancePosition(readLength());
     return Arrays.copyOfRange(array, start, position);
   }
 
-  int[] readInts() {
+  public int[] readInts() {
     int[] values = new int[readLength()];
     for (int index = 0; index < values.length; index++) {
       values[index] = readInt();
@@ -91,7 +91,7 @@ final class ByteReader {
     return values;
   }
 
-  long[] readLongs() {
+  public long[] readLongs() {
     long[] values = new long[readLength()];
     for (int index = 0; index < values.length; index++) {
       values[index] = readLong();

@@ -36,55 +36,55 @@ public final class ByteWriter {
     }
   }
 
-  void writeBoolean(boolean value) {
+  public void writeBoolean(boolean value) {
     writeByte(value ? (byte) 1 : 0);
   }
 
-  void writeByte(byte value) {
+  public void writeByte(byte value) {
     reserveBytes(1);
     array[size++] = value;
   }
 
-  void writeShort(short value) {
+  public void writeShort(short value) {
     writeLong(value);
   }
 
-  void writeInt(int value) {
+  public void writeInt(int value) {
     writeLong(value);
   }
 
-  void writeLong(long value) {
+  public void writeLong(long value) {
     writeUnsigned((value << 1) ^ (value >> 63));
   }
 
-  void writeDouble(double value) {
+  public void writeDouble(double value) {
     writeFixedLong(Double.doubleToRawLongBits(value));
   }
 
-  void writeUuid(UUID value) {
+  public void writeUuid(UUID value) {
     writeFixedLong(value.getMostSignificantBits());
     writeFixedLong(value.getLeastSignificantBits());
   }
 
-  void writeString(String value) {
+  public void writeString(String value) {
     writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
-  void writeBytes(byte[] value) {
+  public void writeBytes(byte[] value) {
     writeUnsigned(value.length);
     reserveBytes(value.length);
     System.arraycopy(value, 0, array, size, value.length);
     size += value.length;
   }
 
-  void writeInts(int[] values) {
+  public void writeInts(int[] values) {
     writeUnsigned(values.length);
     for (int value : values) {
       writeInt(value);
     }
   }
 
-  void writeLongs(long[] values) {
+  public void writeLongs(long[] values) {
     writeUnsigned(values.length);
     for (long value : values) {
       writeLong(value);

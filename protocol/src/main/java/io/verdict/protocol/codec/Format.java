@@ -4,7 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of one type. Every value takes at least one byte. */
-interface Format {
+public interface Format {
   void write(ByteWriter writer, Object value);
 
   @Nullable Object read(ByteReader reader);

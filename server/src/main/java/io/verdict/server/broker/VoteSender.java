@@ -44,7 +44,8 @@ final class VoteSender implements ClusterView.Listener {
     /** The tick at which the partition was first seen to have the outcome. */
     long decisionTick = UNDECIDED;
 
-    SentVote(int groupId, @Nullable PartitionTransaction transaction, WriteVote vote, long sendTick) {
+    SentVote(
+        int groupId, @Nullable PartitionTransaction transaction, WriteVote vote, long sendTick) {
       this.groupId = groupId;
       this.shard = vote.transactionId().shard();
       this.transaction = transaction;
@@ -143,8 +144,7 @@ final class VoteSender implements ClusterView.Listener {
     sentVotes.removeIf(
         sent ->
             sent.sendTick < expiredTick
-                || sent.decisionTick
-                    < lastDecisionTickByShard.get(sent.shard) - 1);
+                || sent.decisionTick < lastDecisionTickByShard.get(sent.shard) - 1);
     tickCount++;
   }
 
