@@ -33,6 +33,22 @@ sum of the ping interval (350 ms), its timeout (200 ms) and the confirmation (th
   other direction is blocked. Controllers are therefore always pinged, and brokers only when silent.
   A broker's position reports had the same effect, and delayed one detection to 3.3 s; they do not count.
 
+## False failures, and a silent relay
+
+A link failed if a relay had answered and a new direct connection then did not within 200 ms. A saturated or just restarted node needs longer
+for a handshake. With 23 nodes compiling on 8 cores, 31 links failed that way in one run, and each closed its connections twice.
+Now five consecutive round trips through the relay must overtake the direct one. That count stretches with the delays of both ends: no link
+failed in three such runs. A real failure takes 300 ms longer to bypass.
+
+In seed 9212187 a relay was isolated during the 10 s for which a recovered link stays unused. Noticing that took up to 850 ms, which with
+the heartbeat interval exceeded the broker timeout. A relay that could still send was never left, because the controller's announcements
+counted as responses. A detour is now pinged every 100 ms, and while the direct link works, only a pong within 200 ms keeps it.
+
+## Why `RequestForwarder` stays
+
+Its planted bug survived every seed, because the simulated clients open tunnels. Clients of release 0.1 open none, and promise 2 holds for
+them too. A scripted test without tunnels now catches the bug.
+
 ## Limits
 
 A link that is slow or lossy, but answers most pings within 200 ms, is not bypassed. A starting node

@@ -139,6 +139,17 @@ class PartitionLeadershipTest {
     assertThat(sumLeaderEpochs()).isEqualTo(expectedEpochSum);
   }
 
+  @Test
+  void keepsFlappingBrokerOutOfServiceBetweenItsPauses() {
+    for (int count = 0; count < 3; count++) {
+      broker.getProcess().pauseFor(ofSeconds(2));
+      scenario.runFor(ofSeconds(7));
+
+      assertThat(scenario.cluster.getMetadata().isInService(broker.getNodeId()))
+          .isEqualTo(count == 0);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void survivesPowerLossOfRackWithTwoControllers(int oneWayDelayMillis) {

@@ -24,6 +24,7 @@ final class ServiceRecord {
 
   private @Nullable Symptom symptom;
   private boolean demoted;
+  private boolean isRelapse;
 
   /** Whether the load of its partitions may have caused the latest demotion. */
   private boolean isLoadSuspected;
@@ -93,8 +94,10 @@ final class ServiceRecord {
   /** Takes the current observation, and returns whether the impairment has changed. */
   boolean updateSymptom(@Nullable Symptom observed, long nowNanos) {
     if (observed == null) {
-      boolean recovered =
-          symptom != null && nowNanos - symptomSeenNanos > timing.getStabilizationNanos();
+      // Clients return to a broker when its demotion ends, so that must outlast a flap.
+      long recoveryNanos =
+          demoted && isRelapse ? timing.getPauseMemoryNanos() : timing.getStabilizationNanos();
+      boolean recovered = symptom != null && nowNanos - symptomSeenNanos > recoveryNanos;
       if (recovered) {
         endImpairment();
       }
@@ -120,7 +123,7 @@ final class ServiceRecord {
     isLoadSuspected =
         observed.cause() == Cause.SLOW
             || (observed.cause() == Cause.UNRESPONSIVE && followsPeerDemotion);
-    boolean isRelapse = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
+    isRelapse = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRelapse ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }
 

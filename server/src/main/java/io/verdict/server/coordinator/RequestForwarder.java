@@ -15,8 +15,9 @@ import io.verdict.server.runtime.MessageDispatcher;
 
 /**
  * Relays resolutions and inquiries between a shard's leader and requesters that reach only other
- * controllers, since a reachable majority need not include the leader. Requests are idempotent and
- * resent by their senders, so nothing is stored per request.
+ * controllers, since a reachable majority need not include the leader. Requesters of wire version 1
+ * need it, because they open no tunnels. Requests are idempotent and resent by their senders, so
+ * nothing is stored per request.
  */
 final class RequestForwarder {
   private static final RelayedConnection.ResponseSender RESPONSE_SENDER =
