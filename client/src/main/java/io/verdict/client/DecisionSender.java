@@ -167,7 +167,6 @@ final class DecisionSender {
                 IntStream.of(request.getGroupId()),
                 writes.stream().mapToInt(write -> write.groupId))
             .toArray());
-    writes.forEach(write -> writeSender.suspectPath(write.groupId));
     return writes.stream().allMatch(writeSender::resendWrite);
   }
 }

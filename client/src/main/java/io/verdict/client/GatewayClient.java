@@ -267,7 +267,7 @@ final class GatewayClient implements GatewayPool.Owner {
   }
 
   /** Under overload probes wait in queues too, and a change of gateway would resend everything. */
-  private long getBacklogNanos() {
+  long getBacklogNanos() {
     return getTransferNanos()
         + Math.max(0, retries.getLongestResponseNanos() - getTiming().getMaxUnqueuedCommitNanos());
   }

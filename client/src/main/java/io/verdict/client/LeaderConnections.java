@@ -87,27 +87,20 @@ final class LeaderConnections {
     return true;
   }
 
-  /** Returns whether {@code connection} is still the working one to a partition's leader. */
-  boolean isUsable(int groupId, Connection connection) {
-    Link link = findUsableLink(groupId);
-    return link != null && link.connection.equals(connection);
-  }
-
-  /**
-   * Returns whether the loop of a partition's leader was sent a request after {@code timeNanos}.
-   */
+  /** Returns whether the loop of a partition's leader was sent a write after {@code timeNanos}. */
   boolean wasUsedAfter(int groupId, long timeNanos) {
     Link link = findUsableLink(groupId);
     return link != null && link.lastUseNanos > timeNanos;
   }
 
-  /** Stops using a connection on which a write has timed out, until it answers a ping. */
-  void suspendConnection(Connection connection) {
-    for (Link link : links.values()) {
-      if (link.isUsable && link.connection.equals(connection)) {
-        link.suspendLink();
-        connection.send(new Ping());
-      }
+  /** Pings a partition's leader after a timeout. A connection that stays silent is suspended. */
+  void testConnection(int groupId) {
+    Link link = findUsableLink(groupId);
+    if (link != null && link.pingTimer == null) {
+      link.connection.send(new Ping());
+      long timeoutNanos =
+          view.getTiming().base().getDurableResponseNanos() + view.getBacklogNanos();
+      link.pingTimer = loop.schedule(timeoutNanos, link::failLink);
     }
   }
 
@@ -134,6 +127,7 @@ final class LeaderConnections {
   private final class Link implements ConnectionHandler {
     final Connection connection;
     boolean isUsable;
+    EventLoop.@Nullable Timer pingTimer;
     long lastUseNanos = Long.MIN_VALUE;
 
     /** The active time from which a new connection replaces this one. */
@@ -168,16 +162,29 @@ final class LeaderConnections {
 
     @Override
     public void onClose(Connection closed, CloseReason reason, String detail) {
-      suspendLink();
-      onConnectionLost.accept(closed);
+      failLink();
     }
 
-    void suspendLink() {
+    void failLink() {
+      cancelPing();
+      suspendLink();
+      onConnectionLost.accept(connection);
+    }
+
+    private void cancelPing() {
+      if (pingTimer != null) {
+        pingTimer.cancel();
+        pingTimer = null;
+      }
+    }
+
+    private void suspendLink() {
       isUsable = false;
       expiryNanos = loop.getActiveNanos() + view.getTiming().getConnectionTimeoutNanos();
     }
 
     private void resumeLink() {
+      cancelPing();
       isUsable = true;
       expiryNanos = Long.MAX_VALUE;
     }

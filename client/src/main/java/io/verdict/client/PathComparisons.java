@@ -35,6 +35,7 @@ final class PathComparisons {
   private final Clock clock;
   private final Supplier<ClientTiming> timing;
   private final Map<Integer, Comparison> comparisonsByGroupId = new HashMap<>();
+  private long cooldownEndNanos = Long.MIN_VALUE;
 
   PathComparisons(Clock clock, Supplier<ClientTiming> timing) {
     this.clock = clock;
@@ -110,7 +111,15 @@ final class PathComparisons {
         .removeIf(comparison -> comparison.standbyRoundTripNanos != UNANSWERED);
   }
 
+  /**
+   * Forgets the probes of the former gateway. On a saturated machine either path may lose at
+   * random, and each change resends everything, so a defeat widens the margin of the next
+   * comparisons.
+   */
   void cancelComparisons() {
+    if (isStandbyFaster()) {
+      cooldownEndNanos = clock.getActiveNanos() + timing.get().getGatewayCooldownNanos();
+    }
     comparisonsByGroupId.clear();
   }
 
@@ -119,9 +128,13 @@ final class PathComparisons {
         comparison.activeRoundTripNanos == UNANSWERED
             ? getAgeNanos(comparison)
             : comparison.activeRoundTripNanos;
+    long marginNanos =
+        comparison.startNanos < cooldownEndNanos
+            ? timing.get().getInitialResendNanos()
+            : timing.get().getGatewayMarginNanos();
     return comparison.standbyRoundTripNanos != UNANSWERED
         && activeNanos - comparison.transferNanos
-            > 2 * comparison.standbyRoundTripNanos + timing.get().getGatewayMarginNanos();
+            > 2 * comparison.standbyRoundTripNanos + marginNanos;
   }
 
   private long getAgeNanos(Comparison comparison) {

@@ -1,7 +1,6 @@
 package io.verdict.client;
 
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
-import io.verdict.protocol.net.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of one transaction for one partition. Confined to the event loop. */
@@ -24,9 +23,6 @@ final class Write {
 
   /** Not null if the acknowledgement is a vote, and arrives with the shard's answer. */
   @Nullable CommitPart commitPart;
-
-  /** The direct connection that carried its latest copy, or null for the gateway. */
-  @Nullable Connection connection;
 
   /** Null once the write is acknowledged or abandoned. */
   byte @Nullable [] batch;

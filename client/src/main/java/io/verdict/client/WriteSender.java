@@ -68,14 +68,15 @@ final class WriteSender {
     }
   }
 
-  /** Sends one pending write again. Returns false if it could not be sent. */
+  /** Resends one write that has timed out. Returns false if it could not be sent. */
   boolean resendWrite(Write write) {
     Queue queue = queueByGroup.get(write.groupId);
+    leaders.testConnection(write.groupId);
     if (queue.isBackingOff()) {
       queue.firstUnsentSequence = Math.min(queue.firstUnsentSequence, write.sequence);
       return true;
     }
-    return queue.sendWrite(write);
+    return queue.sendWrite(write, /* connection= */ null, loop.getMonotonicNanos());
   }
 
   /**
@@ -117,19 +118,6 @@ final class WriteSender {
       retries.receiveRefusal(queue, error);
     } else {
       listener.onWriteFailed(write, error);
-    }
-  }
-
-  /** Returns whether {@code write} left on a direct connection that is now suspended or closed. */
-  private boolean isOnFailedPath(Write write) {
-    return write.connection != null && !leaders.isUsable(write.groupId, write.connection);
-  }
-
-  /** Sends a partition's next writes through the gateway, because one of them has timed out. */
-  void suspectPath(int groupId) {
-    Queue queue = queueByGroup.get(groupId);
-    if (queue != null && queue.leader != null) {
-      leaders.suspendConnection(queue.leader);
     }
   }
 
@@ -192,20 +180,20 @@ final class WriteSender {
     @Override
     protected boolean sendRequest(RetryScheduler.Cause cause) {
       if (cause == RetryScheduler.Cause.TIMEOUT) {
-        if (!isOnFailedPath(writes.getFirst())) {
-          // A voting write times out with its commit request.
-          if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)
-              || !retries.tryAcquireResend(this)) {
-            return true;
-          }
-          view.probeLeaders(groupId);
-          suspectPath(groupId);
+        // A voting write times out with its commit request.
+        if (writes.stream().noneMatch(write -> write.batch != null && write.commitPart == null)
+            || !retries.tryAcquireResend(this)) {
+          return true;
         }
+        view.probeLeaders(groupId);
+        leaders.testConnection(groupId);
+        leader = null;
+        gatewayDeadlineNanos = loop.getMonotonicNanos() + view.getTiming().getInitialResendNanos();
         firstUnsentSequence = 0;
       } else if (cause == RetryScheduler.Cause.BACKOFF) {
         // A failed connection that is full causes backoffs, and never a timeout.
         if (retries.getWaitNanos(this) > view.getTiming().getMaxResendNanos()) {
-          suspectPath(groupId);
+          leaders.testConnection(groupId);
         }
       } else {
         long nowNanos = loop.getMonotonicNanos();
@@ -241,7 +229,12 @@ final class WriteSender {
           gatewayDeadlineNanos = nowNanos + view.getTiming().getInitialResendNanos();
         }
       }
-      if (!view.canSend() || (leader != null && !leader.isWritable())) {
+      return sendWrite(write, leader, nowNanos);
+    }
+
+    /** Sends a pending write on {@code connection}, or through the gateway if that is null. */
+    boolean sendWrite(Write write, @Nullable Connection connection, long nowNanos) {
+      if (!view.canSend() || (connection != null && !connection.isWritable())) {
         return false;
       }
       long remainingNanos = write.transaction.deadlineNanos - nowNanos;
@@ -252,17 +245,16 @@ final class WriteSender {
               write.sequence,
               writes.getFirst().sequence,
               (int) Math.max(NANOSECONDS.toMillis(remainingNanos), 1),
-              write.batch);
+              requireNonNull(write.batch));
       Message request =
           write.commitPart == null
               ? message
               : new VotingWrite(message, write.commitPart, view.getReturnAddress());
-      if (leader == null) {
+      if (connection == null) {
         view.sendToLeader(groupId, request);
       } else {
-        leader.send(request);
+        connection.send(request);
       }
-      write.connection = leader;
       write.sendCount++;
       firstUnsentSequence = Math.max(firstUnsentSequence, write.sequence + 1);
       return true;

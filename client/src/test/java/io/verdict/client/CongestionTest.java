@@ -167,8 +167,8 @@ class CongestionTest extends SimulatedClientFixture {
     runForMillis(150);
 
     assertThat(calls).allMatch(call -> call.getNow(null) instanceof Committed);
-    // A burst of 3, and then one resend per 250 ms.
-    assertThat(cluster.getRequests(BrokerMessage.Write.class)).hasSizeBetween(301, 315);
+    // A burst of 2, and then one resend per second.
+    assertThat(cluster.getRequests(BrokerMessage.Write.class)).hasSizeBetween(301, 305);
   }
 
   @Test
@@ -188,7 +188,7 @@ class CongestionTest extends SimulatedClientFixture {
         message -> message instanceof CommitTransaction ? ErrorCode.NOT_LEADER : ErrorCode.NONE;
     List<CompletableFuture<Outcome>> calls = startCommits(100);
     runForMillis(200);
-    assertThat(cluster.getRequests(CommitTransaction.class)).hasSize(103);
+    assertThat(cluster.getRequests(CommitTransaction.class)).hasSize(102);
 
     cluster.errorInjector = message -> ErrorCode.NONE;
     cluster.term++;

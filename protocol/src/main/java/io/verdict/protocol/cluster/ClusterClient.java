@@ -284,6 +284,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     long pollNanos = subscriptions.recordAnnouncement(nodeId);
     for (Leadership leadership : announcement.leaderships()) {
       ElectedLeader leader = electedLeaders[leadership.groupId()];
+      boolean hadQuorum = hasQuorum(leadership.groupId());
       if (leadership.term() >= leader.term) {
         leader.diskFull = leadership.diskFull();
         long ageNanos = MILLISECONDS.toNanos(leadership.quorumAgeMillis());
@@ -297,6 +298,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         leader.term = leadership.term();
         leader.nodeId = nodeId;
         pool.resetBackoff(nodeId);
+        notifyRouteChange(leadership.groupId());
+      } else if (!hadQuorum && hasQuorum(leadership.groupId())) {
         notifyRouteChange(leadership.groupId());
       }
     }
@@ -375,8 +378,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         }
       }
       listeners.forEach(listener -> listener.onConnectionOpen(nodeId));
+      // After an outage the former leader has probably restarted, so its announcement is awaited.
       interruptedGroupIds
           .filter(groupId -> getLeaderId(groupId) == nodeId)
+          .filter(groupId -> GroupIds.isPartition(groupId) || hasQuorum(groupId))
           .forEach(ClusterClient.this::notifyRouteChange);
     }
 

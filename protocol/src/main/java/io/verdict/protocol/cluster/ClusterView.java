@@ -104,8 +104,8 @@ public interface ClusterView extends LinkRouter.Topology {
   /** Receives changes, on the view's event loop. */
   interface Listener {
     /**
-     * Called when a group has a new leader or term, or when its leader is reachable again after a
-     * connection failed. Messages sent to it earlier may have been lost.
+     * Called when a group has a new leader or term or regains its quorum, or when its leader is
+     * reachable again after a connection failed. Messages sent to it earlier may have been lost.
      */
     default void onRouteChange(int groupId) {}
 

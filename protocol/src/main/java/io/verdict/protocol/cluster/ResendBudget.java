@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * already behind. Confined to the event loop.
  */
 final class ResendBudget {
-  private static final int BURST_COUNT = 3;
+  private static final int BURST_COUNT = 2;
 
   /** Each answer earns this fraction of a resend, so that the budget follows the traffic. */
   private static final double TOKENS_PER_ANSWER = 0.05;
@@ -32,7 +32,7 @@ final class ResendBudget {
 
   boolean tryAcquire() {
     long nowNanos = clock.getActiveNanos();
-    addTokens((double) (nowNanos - lastRefillNanos) / timing.get().getMinResendNanos());
+    addTokens((double) (nowNanos - lastRefillNanos) / timing.get().getInitialResendNanos());
     lastRefillNanos = nowNanos;
     if (tokenCount < 1) {
       return false;

@@ -34,6 +34,13 @@ public record ClientTiming(Timing base) {
     return base.getRoundTripNanos() + base.getProcessPauseNanos() / 2;
   }
 
+  /**
+   * Returns for how long after a change of gateway only a much larger difference causes another.
+   */
+  public long getGatewayCooldownNanos() {
+    return 5 * getGatewayProbeIntervalNanos();
+  }
+
   /** Returns the longest time between two comparisons of the gateways. */
   public long getGatewayProbeIntervalNanos() {
     return 2 * base.getDurableResponseNanos();

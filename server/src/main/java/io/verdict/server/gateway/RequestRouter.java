@@ -196,9 +196,14 @@ final class RequestRouter implements ClusterView.Listener {
     return GroupIds.isPartition(groupId) ? grid.getRelayId(cluster.getLeaderId(groupId)) : NO_NODE;
   }
 
-  /** After a null result, the cluster reports a route change once there is a connection. */
+  /**
+   * After a null result, the cluster reports a route change once there is a connection and a
+   * quorum.
+   */
   private @Nullable Connection findLeader(int groupId) {
-    return cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+    return GroupIds.isPartition(groupId) || cluster.hasQuorum(groupId)
+        ? cluster.getConnection(cluster.getLeaderId(groupId), groupId)
+        : null;
   }
 
   private static int getNodeId(Connection connection) {
