@@ -118,9 +118,13 @@ final class ProducerManager {
     EpochId latest = stored.latest();
     if (issued != null) {
       // A delayed duplicate must not get a second epoch, which would fence a later opener.
-      // If the epoch was only closed as idle since, its owner needs it in order to reopen.
-      boolean isIdle = issued.equals(latest) && state.getOpenEpoch(issued.producerId()) == null;
-      completeAfterPropagation(request, issued, isIdle);
+      // A refusal is permanent, so an epoch that was only closed as idle is returned, to be
+      // reopened.
+      if (latest == null || latest.equals(issued)) {
+        completeAfterPropagation(request, issued);
+      } else {
+        completeOpen(request, createRefusal(message, ErrorCode.PRODUCER_FENCED));
+      }
       return;
     }
     if (latest != null && message.previousProducerId() == OpenProducer.UNUSED_ID) {
@@ -164,7 +168,7 @@ final class ProducerManager {
             next.producerId(),
             next.epoch(),
             principal));
-    log.runAfterCommit(() -> completeAfterPropagation(request, next, /* isIdle= */ false));
+    log.runAfterCommit(() -> completeAfterPropagation(request, next));
   }
 
   private ErrorCode getOpenError(OpenProducer message, @Nullable EpochId latest) {
@@ -181,21 +185,17 @@ final class ProducerManager {
     return addsProducer ? evictor.getCapacityError() : ErrorCode.NONE;
   }
 
-  private void completeAfterPropagation(OpenRequest request, EpochId id, boolean isIdle) {
-    // Fencing is permanent, so only a replacement may cause it. An idle epoch is reopened.
-    boolean isReplaceable = !isIdle && request.message().transactionalId() != null;
+  private void completeAfterPropagation(OpenRequest request, EpochId id) {
     propagator.runAfterPropagation(
         () ->
             completeOpen(
                 request,
-                isReplaceable && state.getOpenEpoch(id.producerId(), id.epoch()) == null
-                    ? createRefusal(request.message(), ErrorCode.PRODUCER_FENCED)
-                    : new OpenProducerResponse(
-                        request.message().requestId(),
-                        ErrorCode.NONE,
-                        id.producerId(),
-                        id.epoch(),
-                        state.getLogTimesMillis())));
+                new OpenProducerResponse(
+                    request.message().requestId(),
+                    ErrorCode.NONE,
+                    id.producerId(),
+                    id.epoch(),
+                    state.getLogTimesMillis())));
   }
 
   private void completeOpen(OpenRequest request, OpenProducerResponse response) {

@@ -22,6 +22,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.SimulatedControllers.ClientHost;
 import io.verdict.server.coordinator.SimulatedControllers.ControllerHost;
 import io.verdict.server.wal.StorageConfig;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,6 +150,25 @@ class ProducerFencingTest extends CoordinatorFixture {
         .isEqualTo(AbortReason.FENCED);
     assertThat(reopenProducer().epoch()).isEqualTo(producer.epoch() + 1);
     assertThat(reopenProducer().error()).isEqualTo(ErrorCode.PRODUCER_FENCED);
+  }
+
+  @Test
+  void epochThatBecomesIdleBeforeItsOpenReturnsIsNotFenced() {
+    simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                message instanceof PropagateEpochs ? SimulatedNetwork.Interceptor.DROP : 0);
+    ClientHost opener = cluster.startClient();
+    cluster.sendMessages(opener, cluster.waitForLeader(HOME_SHARD), HOME_SHARD, createOpen(1));
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(2).plusSeconds(10));
+
+    simulator.getNetwork().setInterceptor((source, target, message) -> 0);
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(opener.getReceived(OpenProducerResponse.class))
+        .extracting(OpenProducerResponse::error)
+        .containsExactly(ErrorCode.NONE);
   }
 
   @Test
