@@ -59,7 +59,7 @@ final class LinkProbe {
   }
 
   void runRound(long nowNanos) {
-    Connection current = host.getOpenConnection(nodeId, groupId);
+    Connection current = host.getAppendConnection(nodeId, groupId);
     if (current == null) {
       connection = null;
       silentRoundCount++;

@@ -128,6 +128,10 @@ final class PeerLink {
     resumeBlockedReplicators();
   }
 
+  void moveReplicatorsToSharedLink() {
+    List.copyOf(replicators).forEach(Replicator::moveToSharedLink);
+  }
+
   void handleClose() {
     for (Replicator replicator : List.copyOf(replicators)) {
       replicator.handleConnectionLoss();

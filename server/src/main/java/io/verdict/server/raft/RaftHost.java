@@ -50,6 +50,7 @@ public final class RaftHost implements ReplicaHost {
   private final ReplicationTiming timing;
   private final CatchUpThrottle throttle;
   private final PeerMonitor peerMonitor;
+  private final SharedConnections sharedConnections;
   private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
   private final Int2ObjectHashMap<RaftReplica> replicas = new Int2ObjectHashMap<>();
   private final List<RaftReplica> electedReplicas = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class RaftHost implements ReplicaHost {
     timing = new ReplicationTiming(context.cluster().getTiming());
     throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
     peerMonitor = new PeerMonitor(this);
+    sharedConnections = new SharedConnections(getNodeId());
     store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
     store.setSyncListener(this::completeSyncs);
     context.dispatcher().register(RaftMessage.class, this::handleMessage);
@@ -280,6 +282,7 @@ public final class RaftHost implements ReplicaHost {
       }
     } else if (message instanceof Heartbeat heartbeat) {
       witness.recordPosition(connection, heartbeat.walPosition());
+      sharedConnections.recordHeartbeat(connection);
       boolean stalled = store.getStallNanos() >= timing.getStallTimeoutNanos() / 2;
       connection.send(
           new HeartbeatResponse(store.getSyncedWalPosition(), stalled, store.isDiskFull()));
@@ -306,6 +309,7 @@ public final class RaftHost implements ReplicaHost {
   }
 
   private void handleClose(Connection connection) {
+    sharedConnections.removeConnection(connection);
     PeerLink link = links.remove(connection);
     if (link != null) {
       link.handleClose();
@@ -320,6 +324,9 @@ public final class RaftHost implements ReplicaHost {
     diskStalled = store.getStallNanos() >= timing.getStallTimeoutNanos();
     links.values().removeIf(PeerLink::isUnused);
     for (PeerLink link : List.copyOf(links.values())) {
+      if (!sharedConnections.selectConnection(link.getConnection()).equals(link.getConnection())) {
+        link.moveReplicatorsToSharedLink();
+      }
       link.poll(nowNanos);
     }
     pollReplicas();
@@ -397,8 +404,19 @@ public final class RaftHost implements ReplicaHost {
     }
   }
 
-  @Nullable PeerLink getLink(int nodeId, int groupId) {
+  /**
+   * Returns the open connection for a group's appends and probes, or null. An elected group shares
+   * none, since its followers campaign when the leader's connection closes.
+   */
+  @Nullable Connection getAppendConnection(int nodeId, int groupId) {
     Connection connection = getOpenConnection(nodeId, groupId);
+    return connection != null && GroupIds.isPartition(groupId)
+        ? sharedConnections.selectConnection(connection)
+        : connection;
+  }
+
+  @Nullable PeerLink getLink(int nodeId, int groupId) {
+    Connection connection = getAppendConnection(nodeId, groupId);
     return connection == null
         ? null
         : links.computeIfAbsent(connection, key -> new PeerLink(this, key));

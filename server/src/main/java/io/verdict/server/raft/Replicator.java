@@ -48,6 +48,7 @@ final class Replicator {
   private long nextIndex;
   private long sentCommitIndex;
   private long acknowledgedCommitIndex;
+  private long sentSequence;
   private long acknowledgedSequence;
 
   /** Responses up to this sequence answer appends from before the last rewind. */
@@ -138,6 +139,22 @@ final class Replicator {
     return link != null;
   }
 
+  /** Changes to a connection that the follower has begun to share, unless a response is due. */
+  void moveToSharedLink() {
+    PeerLink previous = link;
+    if (previous == null || acknowledgedSequence < sentSequence || !inFlightAppends.isEmpty()) {
+      return;
+    }
+    PeerLink shared = host.getLink(nodeId, replica.getGroupId());
+    if (shared != null
+        && shared != previous
+        && shared.getConnection().getPeer().equals(previous.getConnection().getPeer())) {
+      previous.removeReplicator(this);
+      shared.addReplicator(this);
+      link = shared;
+    }
+  }
+
   private boolean sendCachedEntries(boolean respondNow) {
     PeerLink currentLink = requireNonNull(link);
     if (reading || inFlightBytes >= host.getConfig().maxFollowerInFlightBytes()) {
@@ -205,13 +222,14 @@ final class Replicator {
     PeerLink currentLink = requireNonNull(link);
     long previousIndex = nextIndex - 1;
     sentCommitIndex = log.getCommitIndex();
+    sentSequence = leader.allocateSequence();
     currentLink
         .getConnection()
         .send(
             new Append(
                 replica.getGroupId(),
                 replica.getTerm(),
-                leader.allocateSequence(),
+                sentSequence,
                 previousIndex,
                 log.getTerm(previousIndex),
                 sentCommitIndex,
