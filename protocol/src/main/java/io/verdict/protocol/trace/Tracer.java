@@ -117,8 +117,15 @@ public final class Tracer {
   /** Ignores a refused write, whose {@code baseOffset} is negative. */
   public static void recordDurableWrite(TransactionId id, int groupId, long baseOffset) {
     if (isSampled(id) && baseOffset >= 0) {
+      addEvent(Stage.WRITE_DURABLE, hashTransaction(id), groupId, 0);
+      recordPosition(id, groupId, baseOffset);
+    }
+  }
+
+  /** Follows a write from {@code baseOffset} on. A deferred write gets a second position. */
+  public static void recordPosition(TransactionId id, int groupId, long baseOffset) {
+    if (isSampled(id)) {
       long hash = hashTransaction(id);
-      addEvent(Stage.WRITE_DURABLE, hash, groupId, 0);
       awaitRecord(new AwaitedRecord(Stage.READABLE, hash, groupId, baseOffset));
       awaitRecord(new AwaitedRecord(Stage.FETCHED, hash, groupId, baseOffset));
     }

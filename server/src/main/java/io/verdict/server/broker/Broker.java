@@ -11,12 +11,14 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.EvidenceMessage.Evidence;
+import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.runtime.Worker;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -165,6 +167,7 @@ public final class Broker {
     while (!changedPartitions.isEmpty()) {
       Partition partition = changedPartitions.removeFirst();
       partition.clearChange();
+      Tracer.recordOffset(Stage.READABLE, partition.getGroupId(), partition.getLastStableOffset());
       if (partition.isLeader() || partition.isDeleted()) {
         takeovers.endTakeover(partition.getGroupId());
       }

@@ -2,6 +2,7 @@ package io.verdict.server.broker;
 
 import com.google.common.collect.ImmutableList;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
@@ -143,6 +144,7 @@ final class PartitionLeader {
 
   /** Gives a deferred batch the next offsets. */
   void appendCopy(WriteEntry original) {
+    Tracer.recordPosition(original.getTransactionId(), getGroupId(), nextOffset);
     lastWriteIndex = replica.appendEntry(original.encodeCopy(nextOffset, leaderEpoch));
     nextOffset += original.getRecordCount();
   }

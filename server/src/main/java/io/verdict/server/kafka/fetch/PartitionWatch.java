@@ -1,7 +1,5 @@
 package io.verdict.server.kafka.fetch;
 
-import io.verdict.protocol.message.TraceMessage.Stage;
-import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.kafka.common.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -70,10 +68,6 @@ final class PartitionWatch {
     this.sessionLoopIndex = sessionLoopIndex;
     this.awaitsFirstRead = awaitsFirstRead;
     this.budget = budget;
-    this.listener =
-        (watch, update) -> {
-          Tracer.recordOffset(Stage.READABLE, groupId, update.lastStableOffset());
-          listener.accept(watch, update);
-        };
+    this.listener = listener;
   }
 }
