@@ -17,6 +17,7 @@ import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.EvidenceMessage;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
+import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -214,8 +215,7 @@ class SlowTransactionTest {
   @Test
   void race4CommitDoesNotWaitForAnUnavailablePartition() {
     passSlowTransaction();
-    dropFilter =
-        (target, message) -> message instanceof Forward forward && forward.groupId() == groupId;
+    dropFilter = (target, message) -> isForPartition(message);
 
     assertThat(commitTransaction(slowProducer, slowTransaction))
         .isEqualTo(RecordPosition.UNKNOWN_OFFSET);
@@ -255,6 +255,35 @@ class SlowTransactionTest {
     assertThat(getPartition().getLogEndOffset()).isEqualTo(4);
 
     assertThat(commitRecord(otherProducer)).isEqualTo(5);
+  }
+
+  @Test
+  void lateOutcomeOfAnotherTransactionDoesNotDiscardTheVoteOfAnUnansweredCommit() {
+    commitTransaction(slowProducer, slowTransaction);
+    Transaction unanswered = sendRecord(slowProducer);
+    Transaction late = sendRecord(slowProducer);
+    // The partition learns the second outcome by its inquiry, 400 ms later.
+    dropFilter =
+        (target, message) ->
+            message instanceof ClientResponse
+                || (message instanceof PushOutcome push
+                    && push.transactionId().equals(late.getHandle().transactionId()));
+    CompletableFuture<Outcome> outcome =
+        slowProducer.getClient().commitTransactionAsync(unanswered);
+    CompletableFuture<Outcome> lateOutcome = slowProducer.getClient().commitTransactionAsync(late);
+    scenario.runFor(ofMillis(100));
+    dropFilter = (target, message) -> message instanceof ClientResponse || isForPartition(message);
+    scenario.runFor(ofMillis(800));
+
+    dropFilter = (target, message) -> isForPartition(message);
+    scenario.deposeLeaders();
+
+    assertThat(awaitOffset(outcome)).isEqualTo(3);
+    assertThat(awaitOffset(lateOutcome)).isEqualTo(4);
+  }
+
+  private boolean isForPartition(Message message) {
+    return message instanceof Forward forward && forward.groupId() == groupId;
   }
 
   private void passSlowTransaction() {

@@ -62,7 +62,9 @@ final class VoteSender implements ClusterView.Listener {
   /** Repeated to a shard's new leader. Producers rely on that, and resend only after a timeout. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
 
-  private final Long2LongHashMap lastDecisionTickByShard = new Long2LongHashMap(-1);
+  /** By shard, the latest tick in which a vote was sent whose transaction is decided. */
+  private final Long2LongHashMap progressTickByShard = new Long2LongHashMap(-1);
+
   private long tickCount;
 
   VoteSender(LoopContext context, IntFunction<@Nullable Partition> getPartition) {
@@ -130,21 +132,22 @@ final class VoteSender implements ClusterView.Listener {
 
   /**
    * A leader can fail between pushing an outcome and answering the producer. So a decided vote
-   * stays until its shard has made decisions for at least one more tick, or its call has ended.
+   * stays until its call has ended, or its shard has decided on a vote that was sent afterwards.
+   * Other outcomes prove nothing, since evidence reads find them without a leader.
    */
   private void removeDecidedVotes() {
     for (SentVote sent : sentVotes) {
       if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
         sent.decisionTick = tickCount;
-        lastDecisionTickByShard.put(sent.shard, tickCount);
+        progressTickByShard.put(
+            sent.shard, Math.max(progressTickByShard.get(sent.shard), sent.sendTick));
       }
     }
     long expiredTick =
         tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
     sentVotes.removeIf(
         sent ->
-            sent.sendTick < expiredTick
-                || sent.decisionTick < lastDecisionTickByShard.get(sent.shard) - 1);
+            sent.sendTick < expiredTick || sent.decisionTick < progressTickByShard.get(sent.shard));
     tickCount++;
   }
 
