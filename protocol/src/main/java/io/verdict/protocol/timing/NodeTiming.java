@@ -23,6 +23,11 @@ public record NodeTiming(Timing timing) {
     return timing.getDurableResponseNanos();
   }
 
+  /** Returns the time between the first and the last demotion of brokers that fail together. */
+  public long getDetectionSpreadNanos() {
+    return 2 * new ReplicationTiming(timing).getProbeIntervalNanos();
+  }
+
   /** Returns how long a broker waits for the controllers before it has a Kafka client retry. */
   public long getDelegatedRequestTimeoutNanos() {
     return 10 * timing.getDurableResponseNanos();

@@ -1,8 +1,10 @@
 package io.verdict.server.kafka.fetch;
 
+import com.google.common.collect.Sets;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +23,10 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
 
   private final LoopContext context;
   private final Set<FetchSession> sessions = new LinkedHashSet<>();
+
+  /** Those about which the sessions have not been notified yet. */
+  private final Set<Integer> failedBrokerIds = new LinkedHashSet<>();
+
   private Set<Integer> liveBrokerIds = Set.of();
   private Set<Integer> servingBrokerIds = Set.of();
 
@@ -49,13 +55,31 @@ final class BrokerFailureNotifier implements ClusterView.Listener {
             .collect(Collectors.toSet());
     servingBrokerIds =
         liveBrokerIds.stream().filter(metadata::isInService).collect(Collectors.toSet());
-    if (!liveBrokerIds.containsAll(previousLiveIds)
-        || (changedGroupIds.length > 0 && !servingBrokerIds.containsAll(previousServingIds))) {
-      context
-          .loop()
-          .schedule(
-              NOTIFICATION_DELAY_NANOS,
-              () -> List.copyOf(sessions).forEach(FetchSession::requestMetadataRefresh));
+    boolean wasScheduled = !failedBrokerIds.isEmpty();
+    failedBrokerIds.addAll(Sets.difference(previousLiveIds, liveBrokerIds));
+    if (changedGroupIds.length > 0) {
+      failedBrokerIds.addAll(Sets.difference(previousServingIds, servingBrokerIds));
     }
+    if (!wasScheduled && !failedBrokerIds.isEmpty()) {
+      context.loop().schedule(NOTIFICATION_DELAY_NANOS, this::awaitFurtherFailures);
+    }
+  }
+
+  /**
+   * A rack's brokers are demoted one by one. A client that refreshed in between would refresh again
+   * after its backoff, from a random listed broker, and wait for a silent one until its timeout.
+   */
+  private void awaitFurtherFailures() {
+    if (failedBrokerIds.size() == 1) {
+      notifySessions();
+    } else {
+      NodeTiming timing = new NodeTiming(context.cluster().getTiming());
+      context.loop().schedule(timing.getDetectionSpreadNanos(), this::notifySessions);
+    }
+  }
+
+  private void notifySessions() {
+    failedBrokerIds.clear();
+    List.copyOf(sessions).forEach(FetchSession::requestMetadataRefresh);
   }
 }
