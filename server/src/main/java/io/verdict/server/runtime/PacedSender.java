@@ -52,8 +52,12 @@ public final class PacedSender {
       queued.connection().send(queued.message());
       flushedConnections.add(queued.connection());
     }
-    long intervalNanos = computeIntervalNanos.applyAsLong(flushedConnections.size());
-    nextFlushNanos = loop.getMonotonicNanos() + Math.min(intervalNanos, MAX_INTERVAL_NANOS);
+    long intervalNanos =
+        Math.min(computeIntervalNanos.applyAsLong(flushedConnections.size()), MAX_INTERVAL_NANOS);
+    // A paced loop runs timers late. Without this credit it could flush only every second
+    // iteration.
+    nextFlushNanos =
+        Math.max(nextFlushNanos, loop.getMonotonicNanos() - intervalNanos / 2) + intervalNanos;
     queue.clear();
     flushedConnections.clear();
   }

@@ -16,6 +16,9 @@ public final class ShardPacketBudget implements ClusterView.Listener {
   /** 20,000 packets per second in each direction. */
   private static final long BALANCED_INTERVAL_NANOS = 50_000;
 
+  /** 100,000 packets per second for all shards together, since more shards add no machines. */
+  private static final long CLUSTER_INTERVAL_NANOS = 10_000;
+
   private final ClusterView cluster;
   private long intervalNanos = BALANCED_INTERVAL_NANOS;
 
@@ -43,6 +46,8 @@ public final class ShardPacketBudget implements ClusterView.Listener {
     int balancedCount =
         IntMath.divide(
             description.shardCount(), description.controllers().size(), RoundingMode.CEILING);
-    intervalNanos = BALANCED_INTERVAL_NANOS * maxLedCount / balancedCount;
+    long balancedNanos =
+        Math.max(BALANCED_INTERVAL_NANOS, CLUSTER_INTERVAL_NANOS * description.shardCount());
+    intervalNanos = balancedNanos * maxLedCount / balancedCount;
   }
 }
