@@ -8,6 +8,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,39 @@ class GatewayTest {
   }
 
   @Test
+  void resendsAllWritesOfASilentDirectConnection() {
+    producer = scenario.openProducer();
+    producerHost = producer.process.getHost();
+    warmUpConnections();
+    dropFilter =
+        sent ->
+            sent.source().equals(producerHost)
+                && (sent.message() instanceof VotingWrite || sent.message() instanceof Ping);
+
+    List<CheckoutAttempt> attempts = startCheckouts(50);
+    scenario.runFor(ofMillis(800));
+
+    assertThat(attempts)
+        .extracting(CheckoutAttempt::getProducerResult)
+        .containsOnly(Result.COMMITTED);
+  }
+
+  @Test
+  void changesItsGatewayOnceWhileEachActiveOneIsSlow() {
+    String firstHost = gatewayHost;
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          gatewayHost = message instanceof Forward ? target : gatewayHost;
+          boolean isDelayed = source.equals(gatewayHost) && target.equals(producerHost);
+          return isDelayed ? ofMillis(200).toNanos() : 0;
+        });
+    measureGatewayChange();
+
+    assertThat(gatewayHost).isNotEqualTo(firstHost);
+    assertThat(measureGatewayChange()).isGreaterThanOrEqualTo(ofSeconds(5));
+  }
+
+  @Test
   void answersTheRelayedCommitsOfWireVersion1() {
     TransactionId id = producer.getClient().beginTransaction().getHandle().transactionId();
     CommitTransaction commit = new CommitTransaction(id, new int[0], null);
@@ -238,6 +273,13 @@ class GatewayTest {
                 .filter(RelayedStatus.class::isInstance)
                 .map(relayed -> ((RelayedStatus) relayed).status().error()))
         .containsExactly(ErrorCode.NOT_AUTHORIZED, ErrorCode.NONE);
+  }
+
+  private List<CheckoutAttempt> startCheckouts(int checkoutCount) {
+    return Stream.generate(
+            () -> scenario.startCheckout(producer, Api.COMMIT_RECORDS, Intent.COMMIT))
+        .limit(checkoutCount)
+        .toList();
   }
 
   private SimulatedNode findGateway() {
