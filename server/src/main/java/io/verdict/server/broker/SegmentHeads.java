@@ -1,5 +1,8 @@
 package io.verdict.server.broker;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
@@ -21,6 +24,11 @@ final class SegmentHeads {
 
   private final Replica replica;
   private final NavigableMap<Long, Head> headsByBaseIndex = new TreeMap<>();
+
+  /** Periodic checks share a read in progress. On a slow disk theirs would fill its queue. */
+  private final ListMultimap<Long, Consumer<@Nullable Head>> waitersByBaseIndex =
+      MultimapBuilder.treeKeys().arrayListValues().build();
+
   private @Nullable AbortedRange cachedRange;
   private boolean isCachedRangeUsed;
   private boolean isClosed;
@@ -47,6 +55,10 @@ final class SegmentHeads {
       callback.accept(cached);
       return;
     }
+    waitersByBaseIndex.put(baseIndex, callback);
+    if (waitersByBaseIndex.get(baseIndex).size() > 1) {
+      return;
+    }
     readSnapshot(
         baseIndex,
         snapshot -> {
@@ -60,7 +72,9 @@ final class SegmentHeads {
                     snapshot.compactedLog().appendedBytes());
             headsByBaseIndex.put(baseIndex, head);
           }
-          callback.accept(head);
+          for (Consumer<@Nullable Head> waiter : waitersByBaseIndex.removeAll(baseIndex)) {
+            waiter.accept(head);
+          }
         });
   }
 
@@ -88,19 +102,25 @@ final class SegmentHeads {
       isCachedRangeUsed = true;
       callback.accept(cachedRange);
     } else {
-      searchSegments(List.copyOf(replica.getLogReader().getSegments()), offset, callback);
+      List<Segment> segments = List.copyOf(replica.getLogReader().getSegments());
+      int index = Iterables.indexOf(segments, segment -> segment.endOffset() > offset);
+      int nextIndex = Math.min(index + 1, segments.size() - 1);
+      searchSegments(segments.subList(nextIndex, segments.size()), offset, 1, callback);
     }
   }
 
-  /** Bisects for the first readable head whose first unmarked offset is above {@code offset}. */
+  /**
+   * Finds the first readable head whose first unmarked offset is above {@code offset}. Few
+   * transactions outlast a segment, so the search is exponential.
+   */
   private void searchSegments(
-      List<Segment> segments, long offset, Consumer<@Nullable AbortedRange> callback) {
+      List<Segment> segments, long offset, int stride, Consumer<@Nullable AbortedRange> callback) {
     if (segments.size() == 1) {
       readSnapshot(
           segments.get(0).baseIndex(), snapshot -> callback.accept(cacheRange(snapshot, offset)));
       return;
     }
-    int middle = (segments.size() - 1) / 2;
+    int middle = Math.min(stride - 1, (segments.size() - 1) / 2);
     readHead(
         segments.get(middle).baseIndex(),
         head -> {
@@ -113,7 +133,7 @@ final class SegmentHeads {
           } else {
             candidates = segments.subList(middle + 1, segments.size());
           }
-          searchSegments(candidates, offset, callback);
+          searchSegments(candidates, offset, 2 * (middle + 1), callback);
         });
   }
 

@@ -52,7 +52,8 @@ public interface LogReader {
    * A segment.
    *
    * @param baseIndex the index before its first entry
+   * @param endOffset the offset after its last record
    * @param ageMillis the time since its last entry, without the time for which the node was stopped
    */
-  record Segment(long baseIndex, long lastIndex, long sizeBytes, long ageMillis) {}
+  record Segment(long baseIndex, long lastIndex, long endOffset, long sizeBytes, long ageMillis) {}
 }

@@ -233,6 +233,7 @@ final class StoredLog implements GroupLog {
           new Segment(
               segment.getBaseIndex(),
               segment.getLastIndex(),
+              segment.getEnd().nextOffset(),
               segment.getSizeBytes(),
               clock.getTimeMillis() - segment.getLastAppendMillis()));
     }

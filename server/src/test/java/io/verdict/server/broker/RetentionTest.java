@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.server.broker.PartitionReader.TimestampOffset;
+import io.verdict.testkit.simulator.DiskOperation;
+import io.verdict.testkit.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +35,35 @@ class RetentionTest {
     fixture.moveLeaderToSpareNode();
     fixture.runForMillis(11_000);
     assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void coldReadSearchesOnlyTheNextSegmentHeads() {
+    BrokerFixture fixture = new BrokerFixture();
+    writeAlternatingOutcomes(fixture, 1_000);
+    fixture.runForMillis(11_000);
+    fixture.restartAllNodes();
+    fixture.runForMillis(11_000);
+    long readCount = fixture.getLeaderNode().disk.getReadCount();
+
+    assertThat(fixture.readBatches(0, 1_000).batches()).isNotEmpty();
+
+    assertThat(fixture.getLeaderNode().disk.getReadCount() - readCount).isLessThanOrEqualTo(7);
+  }
+
+  @Test
+  void retentionChecksQueueNoDuplicateReadsOnAStalledDisk() {
+    BrokerFixture fixture = new BrokerFixture();
+    SimulatedDisk disk = fixture.getLeaderNode().disk;
+    disk.stallOperation(DiskOperation.FILE_READ, Duration.ofHours(1));
+    writeAlternatingOutcomes(fixture, 100);
+    fixture.runForMillis(300_000);
+    long readCount = disk.getReadCount();
+
+    disk.clearFaults();
+    fixture.runForMillis(1_000);
+
+    assertThat(disk.getReadCount() - readCount).isBetween(1L, 10L);
   }
 
   @Test

@@ -34,6 +34,7 @@ public final class SimulatedDisk implements Disk {
       new EnumMap<>(DiskOperation.class);
   private boolean nextSyncFails;
   private long operationCount;
+  private long readCount;
   private long syncCount;
   private long faultOperationIndex = -1;
   private Runnable fault = () -> {};
@@ -136,6 +137,10 @@ public final class SimulatedDisk implements Disk {
   /** Returns the number of modifying operations so far, including syncs. */
   public long getOperationCount() {
     return operationCount;
+  }
+
+  public long getReadCount() {
+    return readCount;
   }
 
   public long getSyncCount() {
@@ -305,6 +310,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public int read(ByteBuffer target, long position) throws IOException {
+      readCount++;
       SuspendableTask.awaitOperation(DiskOperation.FILE_READ);
       checkOpen();
       return file.getContents().read(position, target);
