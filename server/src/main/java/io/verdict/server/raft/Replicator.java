@@ -286,9 +286,12 @@ final class Replicator {
     }
     long previousNextIndex = nextIndex;
     rewindNextIndex(Math.max(response.retryIndex(), log.getBaseIndex()));
-    // Otherwise the follower is busy or is downloading a snapshot, and the next poll retries.
+    // Otherwise the follower is busy or is downloading a snapshot, and a poll retries.
     if (response.status() == AppendStatus.MISMATCH && nextIndex < previousNextIndex) {
       sendEmptyAppend();
+    } else if (response.status() == AppendStatus.BUSY && !isDiskFull()) {
+      // No message was lost, and a backlog often ends within milliseconds.
+      waitStartNanos = host.getNowNanos() - host.getTiming().getRetryDelayNanos();
     }
   }
 

@@ -248,6 +248,21 @@ class RaftReplicationTest {
   }
 
   @Test
+  void followerResumesAtThePollAfterItsBacklog() {
+    Replica leader = startPartition(RaftConfig.DEFAULT);
+    MemoryDisk disk = cluster.getNode(2).disk;
+    cluster.runForMillis(1000);
+    disk.backlogged = true;
+    cluster.commitCommands(leader, 1);
+    cluster.runForMillis(10);
+
+    disk.backlogged = false;
+    cluster.runForMillis(110);
+
+    assertThat(cluster.getReplica(2, PARTITION).getLastIndex()).isEqualTo(leader.getLastIndex());
+  }
+
+  @Test
   void fullMajorityRefusesNewWorkButCommitsWhatTheLeaderStillAppends() {
     Replica leader = startPartition(RaftConfig.DEFAULT);
     cluster.getNode(1).disk.full = true;
