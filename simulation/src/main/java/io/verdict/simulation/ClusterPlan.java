@@ -90,7 +90,8 @@ record ClusterPlan(
     return new ControllerConfig(
         context.drawDuration(2_000, 30_000),
         context.random.nextInt(1, 5),
-        defaults.maxClusterVersion());
+        defaults.maxClusterVersion(),
+        /* minBalancedWriteRate= */ 1);
   }
 
   private static CoordinatorConfig drawCoordinatorConfig(RunContext context) {

@@ -275,7 +275,7 @@ class PartitionLeadershipTest {
     PartitionMetadata hot = leaderships.get(0);
     String topic = scenario.cluster.getMetadata().getTopic(hot.topicId()).name();
     load.measureLatencies(
-        ofSeconds(5), List.of(new CheckoutAttempt.Target(topic, hot.partitionIndex())));
+        ofSeconds(14), List.of(new CheckoutAttempt.Target(topic, hot.partitionIndex())));
 
     broker.killProcess();
     scenario.runFor(ofMillis(200));

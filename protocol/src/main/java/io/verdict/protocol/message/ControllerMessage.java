@@ -122,7 +122,7 @@ public sealed interface ControllerMessage extends Message {
       List<ReplicaId> voters,
       List<Integer> caughtUpNodeIds) {}
 
-  /** Tells the metadata leader the recent traffic of the partitions that the sender leads. */
+  /** Tells a controller the recent traffic of the partitions that the sender leads. */
   @Tag(31)
   record PartitionLoads(Map<Integer, Long> entriesPerSecondByGroupId)
       implements ControllerMessage, NodeOnly {}

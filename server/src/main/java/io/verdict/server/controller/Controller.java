@@ -41,6 +41,7 @@ public final class Controller {
   private final LoopContext context;
   private final ControllerConfig config;
   private final MetadataState state = new MetadataState();
+  private final PartitionTraffic traffic = new PartitionTraffic(state.getImage());
   private final ReplicationTiming timing;
   private final BrokerLiveness liveness;
   private final ImpairmentDetector impairments;
@@ -69,7 +70,8 @@ public final class Controller {
     timing = new ReplicationTiming(context.cluster().getTiming());
     liveness = new BrokerLiveness(loop, state.getImage(), config, timing, this::onLivenessChange);
     impairments =
-        new ImpairmentDetector(loop, state.getImage(), liveness, timing, this::onLivenessChange);
+        new ImpairmentDetector(
+            loop, state.getImage(), liveness, traffic, config, timing, this::onLivenessChange);
     publisher =
         new MetadataPublisher(
             loop, state.getImage(), leaderships, context.authorizer().getPolicy());
@@ -109,13 +111,7 @@ public final class Controller {
             leader.onPartitionReports(message.reports());
           }
         });
-    dispatcher.register(
-        PartitionLoads.class,
-        (connection, loads) -> {
-          if (leader != null) {
-            leader.onPartitionLoads(loads);
-          }
-        });
+    dispatcher.register(PartitionLoads.class, (connection, loads) -> traffic.recordLoads(loads));
     dispatcher.register(
         BrokerReachability.class,
         (connection, message) -> {
@@ -211,6 +207,7 @@ public final class Controller {
               ownReplica,
               state,
               liveness,
+              traffic,
               new ClusterSettingsPlanner(
                   context.cluster(), state.getImage(), config.maxClusterVersion()),
               config,

@@ -9,13 +9,18 @@ import java.time.Duration;
  * @param preferredLeaderDelay how long a broker must be healthy before leadership returns to it
  * @param maxConcurrentReassignments how many partitions a drain or rebalance moves at a time
  * @param maxClusterVersion the highest cluster version that the metadata leader enables
+ * @param minBalancedWriteRate the writes per second below which no broker counts as busy
  */
 public record ControllerConfig(
-    Duration preferredLeaderDelay, int maxConcurrentReassignments, int maxClusterVersion) {
+    Duration preferredLeaderDelay,
+    int maxConcurrentReassignments,
+    int maxClusterVersion,
+    int minBalancedWriteRate) {
   public static final ControllerConfig DEFAULT =
-      new ControllerConfig(Duration.ofSeconds(30), 4, Versions.LATEST);
+      new ControllerConfig(Duration.ofSeconds(30), 4, Versions.LATEST, 1_000);
 
-  public ControllerConfig withMaxClusterVersion(int version) {
-    return new ControllerConfig(preferredLeaderDelay, maxConcurrentReassignments, version);
+  public ControllerConfig withSettings(int version, int writeRate) {
+    return new ControllerConfig(
+        preferredLeaderDelay, maxConcurrentReassignments, version, writeRate);
   }
 }

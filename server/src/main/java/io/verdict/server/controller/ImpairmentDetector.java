@@ -26,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  * journal/leadership-follows-service.md.
  */
 final class ImpairmentDetector {
+  private static final double BUSY_RATE_RATIO = 1.2;
+
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final BrokerLiveness liveness;
+  private final PartitionTraffic traffic;
+  private final ControllerConfig config;
   private final ReplicationTiming timing;
   private final Runnable changeListener;
   private boolean isEvaluationScheduled;
@@ -37,11 +41,15 @@ final class ImpairmentDetector {
       EventLoop loop,
       ClusterMetadata metadata,
       BrokerLiveness liveness,
+      PartitionTraffic traffic,
+      ControllerConfig config,
       ReplicationTiming timing,
       Runnable changeListener) {
     this.loop = loop;
     this.metadata = metadata;
     this.liveness = liveness;
+    this.traffic = traffic;
+    this.config = config;
     this.timing = timing;
     this.changeListener = changeListener;
     loop.scheduleRepeating(2 * timing.getProbeIntervalNanos(), this::evaluateBrokers);
@@ -151,7 +159,7 @@ final class ImpairmentDetector {
         || (streamPeers(session).anyMatch(peer -> !peer.isImpaired())
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
-                    && !isBusyForPeer(session.identity.nodeId(), evidence))));
+                    && !isOnlyBusy(session.identity.nodeId(), evidence))));
   }
 
   /** A silence as long as the heartbeat timeout is a failure, and no longer a suspicion. */
@@ -160,10 +168,16 @@ final class ImpairmentDetector {
         || session.service.getSilenceNanos(nowNanos) >= liveness.getTimeoutNanos();
   }
 
-  /** Returns whether the partitions that a broker leads for a peer explain its round trip. */
-  private boolean isBusyForPeer(int nodeId, ServiceEvidence evidence) {
-    return evidence.getRoundTripNanos(nodeId) < timing.getOverloadedRoundTripNanos()
-        && metadata.getPartitions().stream()
+  /** Returns whether a hot key, or the partitions of a peer, explain a broker's round trip. */
+  private boolean isOnlyBusy(int nodeId, ServiceEvidence evidence) {
+    if (evidence.getRoundTripNanos(nodeId)
+        >= evidence.getMedianRoundTripNanos() + timing.getOverloadedRoundTripNanos()) {
+      return false;
+    }
+    long rate = traffic.sumRates(PartitionMetadata::leaderId).get(nodeId);
+    long meanRate = traffic.getTotalRate() / liveness.countUpBrokers();
+    return (rate >= config.minBalancedWriteRate() && rate > BUSY_RATE_RATIO * meanRate)
+        || metadata.getPartitions().stream()
             .anyMatch(
                 partition ->
                     partition.leaderId() == nodeId && partition.targetNodeIds()[0] != nodeId);

@@ -61,6 +61,7 @@ final class LeaderSelector {
   private final ClusterMetadata metadata;
   private final BrokerLiveness liveness;
   private final PartitionStates states;
+  private final PartitionTraffic traffic;
   private final long preferredLeaderDelayNanos;
   private final long stabilizationNanos;
   private final long quorumTimeoutNanos;
@@ -68,6 +69,7 @@ final class LeaderSelector {
   private final Int2IntCounterMap preferredCounts = new Int2IntCounterMap(0);
   private final Int2IntCounterMap plannedMoveCounts = new Int2IntCounterMap(0);
   private final Long2LongCounterMap leaderWeights = new Long2LongCounterMap(0);
+  private final Long2LongCounterMap preferredWeights = new Long2LongCounterMap(0);
   private long meanEntriesPerSecond;
   private long nextReturnNanos;
   private boolean isReturnDue;
@@ -78,12 +80,14 @@ final class LeaderSelector {
       ClusterMetadata metadata,
       BrokerLiveness liveness,
       PartitionStates states,
+      PartitionTraffic traffic,
       ControllerConfig config,
       ReplicationTiming timing) {
     this.clock = clock;
     this.metadata = metadata;
     this.liveness = liveness;
     this.states = states;
+    this.traffic = traffic;
     stabilizationNanos = timing.getStabilizationNanos();
     quorumTimeoutNanos = timing.getQuorumTimeoutNanos();
     preferredLeaderDelayNanos = config.preferredLeaderDelay().toNanos();
@@ -132,22 +136,19 @@ final class LeaderSelector {
     leaderCounts.clear();
     preferredCounts.clear();
     leaderWeights.clear();
-    meanEntriesPerSecond =
-        (long)
-            metadata.getPartitions().stream()
-                .mapToLong(partition -> states.getState(partition).entriesPerSecond)
-                .average()
-                .orElse(0);
+    preferredWeights.clear();
+    meanEntriesPerSecond = traffic.getTotalRate() / Math.max(1, metadata.getPartitions().size());
     for (PartitionMetadata partition : metadata.getPartitions()) {
       leaderCounts.incrementAndGet(partition.leaderId());
       preferredCounts.incrementAndGet(partition.targetNodeIds()[0]);
       leaderWeights.addAndGet(partition.leaderId(), getWeight(partition));
+      preferredWeights.addAndGet(partition.targetNodeIds()[0], getWeight(partition));
     }
   }
 
   /** Returns for how many average partitions the traffic of {@code partition} counts. */
   private long getWeight(PartitionMetadata partition) {
-    return Math.max(1, states.getState(partition).entriesPerSecond / (meanEntriesPerSecond + 1));
+    return Math.max(1, traffic.getRate(partition) / (meanEntriesPerSecond + 1));
   }
 
   /**
@@ -313,8 +314,10 @@ final class LeaderSelector {
         <= 1 + (1 + RETURN_GROWTH_FACTOR) * broker.maxLeaderCount;
   }
 
+  /** Returns whether a broker leads more than twice its share, as after two peers' failures. */
   private boolean isOverloaded(int nodeId) {
-    return leaderCounts.get(nodeId) > 2 * preferredCounts.get(nodeId) + 1;
+    return leaderCounts.get(nodeId) > 2 * preferredCounts.get(nodeId) + 1
+        && leaderWeights.get(nodeId) > 2 * preferredWeights.get(nodeId);
   }
 
   private boolean isStable(int nodeId) {

@@ -7,7 +7,6 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
-import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -57,6 +56,7 @@ final class MetadataLeader {
   private final PartitionStates partitionStates;
   private final LeaderSelector leaderSelector;
   private final ReassignmentPlanner reassignmentPlanner;
+  private final TrafficBalancer trafficBalancer;
   private final AdminValidator adminValidator;
   private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
@@ -79,6 +79,7 @@ final class MetadataLeader {
       Replica replica,
       MetadataState state,
       BrokerLiveness liveness,
+      PartitionTraffic traffic,
       ClusterSettingsPlanner settingsPlanner,
       ControllerConfig config,
       ReplicationTiming timing) {
@@ -89,7 +90,9 @@ final class MetadataLeader {
     this.liveness = liveness;
     MetadataImage image = state.getImage();
     partitionStates = new PartitionStates(loop, image);
-    leaderSelector = new LeaderSelector(loop, image, liveness, partitionStates, config, timing);
+    leaderSelector =
+        new LeaderSelector(loop, image, liveness, partitionStates, traffic, config, timing);
+    trafficBalancer = new TrafficBalancer(loop, image, liveness, traffic, config);
     reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator = new AdminValidator(image, loop.getRandom());
@@ -123,10 +126,6 @@ final class MetadataLeader {
 
   void onPartitionReports(List<PartitionReport> reports) {
     reports.forEach(partitionStates::recordReport);
-  }
-
-  void onPartitionLoads(PartitionLoads loads) {
-    loads.entriesPerSecondByGroupId().forEach(partitionStates::recordLoad);
   }
 
   /** Hands over to a controller that hears more brokers, so that a broken link disables none. */
@@ -204,7 +203,8 @@ final class MetadataLeader {
     }
     if (reassignmentScanDue && canAppend()) {
       reassignmentScanDue = false;
-      appendChanges(reassignmentPlanner.planChanges(), null);
+      List<Change> changes = reassignmentPlanner.planChanges();
+      appendChanges(changes.isEmpty() ? trafficBalancer.planChanges() : changes, null);
     }
     while (!queue.isEmpty() && canAppend()) {
       Iterator<QueuedRequest> iterator = queue.values().iterator();

@@ -9,7 +9,6 @@ import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
@@ -133,8 +132,8 @@ public final class PartitionReporter {
           }
           appointment.measuredIndex = lastIndex;
         });
-    if (!rates.isEmpty() && context.cluster().getMetadata().getClusterVersion() >= Versions.V2) {
-      context.cluster().sendToLeader(GroupIds.METADATA, new PartitionLoads(rates));
+    if (!rates.isEmpty()) {
+      ServiceReporter.sendToControllers(context.cluster(), new PartitionLoads(rates));
     }
   }
 

@@ -25,8 +25,6 @@ final class PartitionStates {
 
     /** The time before which leadership does not return to the preferred replica. */
     long earliestReturnNanos;
-
-    long entriesPerSecond;
   }
 
   private final Clock clock;
@@ -56,13 +54,6 @@ final class PartitionStates {
     if (report.serving()) {
       state.lastServingReport = report;
       state.quorumFailureCount = 0;
-    }
-  }
-
-  void recordLoad(int groupId, long entriesPerSecond) {
-    PartitionMetadata partition = metadata.getPartition(groupId);
-    if (partition != null) {
-      getState(partition).entriesPerSecond = entriesPerSecond;
     }
   }
 

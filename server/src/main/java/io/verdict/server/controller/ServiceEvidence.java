@@ -39,6 +39,7 @@ final class ServiceEvidence {
   private final Map<Integer, Long> loopDelayNanos = new HashMap<>();
   private final Map<Integer, Integer> lossPerMille = new HashMap<>();
   private final List<RoundTrip> roundTrips;
+  private final long medianNanos;
   private final long busyRoundTripNanos;
   private final long typicalDiskStallNanos;
 
@@ -63,7 +64,7 @@ final class ServiceEvidence {
                         getRoundTripNanos(session.identity.nodeId())))
             .sorted(Comparator.comparingLong(RoundTrip::nanos).reversed())
             .toList();
-    long medianNanos = getLowerMedian(roundTrips.stream().mapToLong(RoundTrip::nanos));
+    medianNanos = getLowerMedian(roundTrips.stream().mapToLong(RoundTrip::nanos));
     long saturatedNanos =
         timing.getSaturatedResponseNanos(
             getLowerMedian(loopDelayNanos.values().stream().mapToLong(Long::longValue)));
@@ -74,6 +75,10 @@ final class ServiceEvidence {
             : Math.max(timing.getBusyRoundTripNanos(medianNanos), saturatedNanos);
     typicalDiskStallNanos =
         getLowerMedian(diskStallNanos.values().stream().mapToLong(Long::longValue));
+  }
+
+  long getMedianRoundTripNanos() {
+    return medianNanos;
   }
 
   private Set<Integer> getWitnessIds(int nodeId) {

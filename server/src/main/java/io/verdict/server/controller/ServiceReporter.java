@@ -4,6 +4,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
@@ -54,12 +55,16 @@ public final class ServiceReporter {
     }
     sentReport = report;
     nextReportNanos = nowNanos + timing.getReportIntervalNanos();
-    ClusterView cluster = context.cluster();
+    sendToControllers(context.cluster(), report);
+  }
+
+  /** Skips the controllers that are unconnected, or know only wire version 1. */
+  static void sendToControllers(ClusterView cluster, Message message) {
     for (ClusterDescription.Controller controller :
         Objects.requireNonNull(cluster.getDescription()).controllers()) {
       Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
       if (connection != null && connection.isOpen() && connection.supportsVersion(Versions.V2)) {
-        connection.send(report);
+        connection.send(message);
       }
     }
   }

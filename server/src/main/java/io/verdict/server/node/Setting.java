@@ -53,6 +53,9 @@ public enum Setting {
   TIMING_PROCESS_PAUSE_MS(
       Integer.toString(Timing.DEFAULT.processPauseMillis()),
       "The longest pause of a healthy process, such as a garbage collection."),
+  LEADER_BALANCE_MIN_WRITE_RATE(
+      "1000",
+      "The writes per second from which a broker with 1.5 times a peer's traffic gives it [preferred leaderships](operations.md#a-hot-key). 2147483647 keeps every preferred leader as assigned."),
   CLUSTER_VERSION_MAX(
       Integer.toString(Versions.LATEST),
       "The highest cluster version that a controller enables once every node supports it. A node of an older release cannot rejoin afterwards."),

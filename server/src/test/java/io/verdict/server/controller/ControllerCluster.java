@@ -68,6 +68,7 @@ final class ControllerCluster {
     final MessageDispatcher[] dispatchers = new MessageDispatcher[LOOP_COUNT];
     final LeadershipRegistry leaderships = new LeadershipRegistry(Timing.DEFAULT);
     BrokerRegistration registration;
+    ClusterClient view;
   }
 
   final Simulator simulator;
@@ -182,6 +183,7 @@ final class ControllerCluster {
       new PartitionReporter(context, host::getReplica);
       new ServiceReporter(context, host.getPeerMonitor(), store);
       if (loopIndex == 0) {
+        node.view = cluster;
         node.registration =
             new BrokerRegistration(context, store, getAddress(nodeId), "rack" + nodeId % 3);
       }

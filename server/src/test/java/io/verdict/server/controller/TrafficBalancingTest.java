@@ -1,0 +1,113 @@
+package io.verdict.server.controller;
+
+import static io.verdict.server.controller.ControllerCluster.FIRST_BROKER_ID;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.verdict.protocol.message.ControllerMessage.PartitionLoads;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three brokers lead 20 partitions each. The test replaces their reports of the traffic. */
+class TrafficBalancingTest {
+  private static final int PARTITION_COUNT = 60;
+
+  private final ControllerCluster cluster = new ControllerCluster(1, 3);
+  private PartitionMetadata hot;
+
+  @BeforeEach
+  void createTopic() {
+    cluster
+        .simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                message instanceof PartitionLoads loads
+                        && loads.entriesPerSecondByGroupId().size() < PARTITION_COUNT
+                    ? SimulatedNetwork.Interceptor.DROP
+                    : 0);
+    hot = cluster.createTopic(PARTITION_COUNT).getPartition(0);
+  }
+
+  @Test
+  void movesTheOtherPartitionsOfAHotPartitionsLeaderOnce() {
+    reportTraffic(950, 50, 90);
+
+    assertThat(listLeadershipCounts()).containsExactly(8L, 26L, 26L);
+    assertThat(cluster.countLeaderships(hot.leaderId())).isEqualTo(8);
+    assertThat(cluster.getPartition(0).leaderEpoch()).isEqualTo(1);
+    assertThat(cluster.getMaxLeaderEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void restoresTheBalanceWhenThePartitionIsNoLongerHot() {
+    reportTraffic(5_000, 50, 40);
+    assertThat(cluster.countLeaderships(hot.leaderId())).isEqualTo(5);
+
+    reportTraffic(50, 50, 60);
+
+    assertThat(listLeadershipCounts()).allMatch(count -> count >= 16 && count <= 24);
+  }
+
+  @Test
+  void ignoresALowRateASmallImbalanceAndABurst() {
+    reportTraffic(700, 10, 40);
+    reportTraffic(500, 50, 40);
+    reportTraffic(2_000, 50, 4);
+    reportTraffic(50, 50, 20);
+
+    assertThat(cluster.getMaxLeaderEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void demotesAHotPartitionsLeaderOnlyWhenItIsSlowerThanItsLoadExplains() {
+    reportTraffic(5_000, 50, 40);
+    for (int delayMillis : new int[] {100, 200}) {
+      cluster
+          .simulator
+          .getNetwork()
+          .setSendDelay(ControllerCluster.getHost(hot.leaderId()), ofMillis(delayMillis));
+
+      reportTraffic(5_000, 50, 3);
+
+      assertThat(cluster.getMetadata().getImpairments())
+          .extracting(Impairment::nodeId, Impairment::demoted)
+          .containsExactly(tuple(hot.leaderId(), delayMillis == 200));
+    }
+  }
+
+  private void reportTraffic(long hotRate, long otherRate, int durationSeconds) {
+    Map<Integer, Long> rates = new TreeMap<>();
+    cluster
+        .getMetadata()
+        .getPartitions()
+        .forEach(partition -> rates.put(partition.groupId(), otherRate));
+    rates.put(hot.groupId(), hotRate);
+    ControllerCluster.Node reporter = cluster.getNode(FIRST_BROKER_ID);
+    for (int second = 0; second < durationSeconds; second++) {
+      reporter
+          .process
+          .getLoops()
+          .get(0)
+          .execute(
+              () -> ServiceReporter.sendToControllers(reporter.view, new PartitionLoads(rates)));
+      cluster.simulator.runFor(ofSeconds(1));
+    }
+  }
+
+  private List<Long> listLeadershipCounts() {
+    return IntStream.range(0, 3)
+        .mapToObj(index -> cluster.countLeaderships(FIRST_BROKER_ID + index))
+        .sorted()
+        .toList();
+  }
+}
