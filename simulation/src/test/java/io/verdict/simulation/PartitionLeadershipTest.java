@@ -258,15 +258,28 @@ class PartitionLeadershipTest {
     SimulatedNode leader = scenario.cluster.nodes.get(partition.leaderId());
     scenario.network.setSendDelay(findPeer(leader).getHost(), ofMillis(100));
     scenario.runFor(ofSeconds(3));
-    scenario.network.healLinks();
-    scenario.runFor(ofSeconds(6));
 
     leader.getProcess().stallLoop(getLeaderLoopIndex(partition), FAULT_DURATION);
     scenario.runFor(ofMillis(900));
     assertThat(countLeaderships(leader)).isPositive();
-    scenario.runFor(ofMillis(500));
+    scenario.runFor(ofMillis(700));
 
-    assertDemoted(leader, Cause.UNRESPONSIVE);
+    assertThat(countLeaderships(leader)).isZero();
+  }
+
+  @Test
+  void demotesEachBrokerOfAnIdleCellThatBecomesSlowLongAfterTheLast() {
+    for (SimulatedNode node : scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId())) {
+      scenario.network.setSendDelay(node.getHost(), ofMillis(100));
+      scenario.runFor(ofMillis(500));
+      scenario.network.setSendDelay(node.getHost(), ofMillis(200));
+      scenario.runFor(ofSeconds(2));
+
+      assertDemoted(node, Cause.SLOW);
+
+      scenario.network.healLinks();
+      scenario.runFor(ofSeconds(6));
+    }
   }
 
   @Test

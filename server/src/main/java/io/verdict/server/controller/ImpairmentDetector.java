@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * journal/leadership-follows-service.md.
  */
 final class ImpairmentDetector {
+  private static final long IDLE_WRITE_RATE = 100;
   private static final double BUSY_RATE_RATIO = 1.2;
 
   private final EventLoop loop;
@@ -152,14 +153,16 @@ final class ImpairmentDetector {
     if (cause == Cause.DISK || hasStalledLoop(session, nowNanos)) {
       return true;
     }
-    if (streamPeers(session).anyMatch(peer -> peer.isHoldDownActive(nowNanos))) {
+    long writeRate = traffic.sumRates(PartitionMetadata::leaderId).get(session.identity.nodeId());
+    if (streamPeers(session)
+        .anyMatch(peer -> peer.holdsDown(session.service, writeRate < IDLE_WRITE_RATE, nowNanos))) {
       return false;
     }
     return cause == Cause.UNRESPONSIVE
         || (streamPeers(session).anyMatch(peer -> !peer.isImpaired())
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
-                    && !isOnlyBusy(session.identity.nodeId(), evidence))));
+                    && !isOnlyBusy(session.identity.nodeId(), writeRate, evidence))));
   }
 
   /** A silence as long as the heartbeat timeout is a failure, and no longer a suspicion. */
@@ -169,14 +172,14 @@ final class ImpairmentDetector {
   }
 
   /** Returns whether a hot key, or the partitions of a peer, explain a broker's round trip. */
-  private boolean isOnlyBusy(int nodeId, ServiceEvidence evidence) {
+  private boolean isOnlyBusy(int nodeId, long writeRate, ServiceEvidence evidence) {
     if (evidence.getRoundTripNanos(nodeId)
         >= evidence.getMedianRoundTripNanos() + timing.getOverloadedRoundTripNanos()) {
       return false;
     }
-    long rate = traffic.sumRates(PartitionMetadata::leaderId).get(nodeId);
+
     long meanRate = traffic.getTotalRate() / liveness.countUpBrokers();
-    return (rate >= config.minBalancedWriteRate() && rate > BUSY_RATE_RATIO * meanRate)
+    return (writeRate >= config.minBalancedWriteRate() && writeRate > BUSY_RATE_RATIO * meanRate)
         || metadata.getPartitions().stream()
             .anyMatch(
                 partition ->

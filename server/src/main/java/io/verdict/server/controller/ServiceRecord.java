@@ -25,11 +25,13 @@ final class ServiceRecord {
   private @Nullable Symptom symptom;
   private boolean demoted;
   private boolean isRelapse;
+  private boolean followsPeerDemotion;
 
   /** Whether the load of its partitions may have caused the latest demotion. */
   private boolean isLoadSuspected;
 
   private long onsetNanos = NEVER;
+  private long demotionNanos = NEVER;
   private long holdDownEndNanos = NEVER;
   private long demotionEndNanos = NEVER;
 
@@ -58,9 +60,16 @@ final class ServiceRecord {
     return demoted;
   }
 
-  /** Returns whether this broker's replication peers must not be demoted on suspicion. */
-  boolean isHoldDownActive(long nowNanos) {
-    return demoted || nowNanos < holdDownEndNanos;
+  /**
+   * Returns whether this broker's demotion keeps {@code peer} from being demoted on suspicion:
+   * while it lasts, and afterwards if the symptom followed the leaderships or has moved twice.
+   */
+  boolean holdsDown(ServiceRecord peer, boolean isPeerIdle, long nowNanos) {
+    boolean followedLeaderships =
+        peer.onsetNanos - demotionNanos < 2 * timing.getStabilizationNanos();
+    return demoted
+        || (nowNanos < holdDownEndNanos
+            && (followedLeaderships || (followsPeerDemotion && !isPeerIdle)));
   }
 
   boolean wasRecentlyDemoted(long nowNanos) {
@@ -120,6 +129,8 @@ final class ServiceRecord {
   void startDemotion(Symptom observed, boolean followsPeerDemotion, long nowNanos) {
     symptom = observed;
     demoted = true;
+    demotionNanos = nowNanos;
+    this.followsPeerDemotion = followsPeerDemotion;
     isLoadSuspected =
         observed.cause() == Cause.SLOW
             || (observed.cause() == Cause.UNRESPONSIVE && followsPeerDemotion);
