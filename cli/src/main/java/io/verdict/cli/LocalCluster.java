@@ -265,8 +265,10 @@ record LocalCluster(List<LocalNode> nodes) {
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + heapMib + "m",
                 "-Xms" + heapMib + "m",
-                "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next one.
-                "-XX:+UseTransparentHugePages",
+                "-XX:+IgnoreUnrecognizedVMOptions", 
+                "-XX:+UseTransparentHugePages", // Only on Linux.
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:+UseCompactObjectHeaders", // Experimental in JDK 24, and absent before.
                 "-XX:+AlwaysPreTouch",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled",
