@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * Runs checkpoints, one at a time: every loop captures its logs, the segments that they refer to
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Checkpointer {
   private final Disk disk;
   private final Worker worker;
+  private final List<Worker> syncWorkers;
   private final EventLoop loop;
   private final WalWriter walWriter;
   private final WalFilePool filePool;
@@ -39,7 +41,7 @@ final class Checkpointer {
 
   Checkpointer(
       Disk disk,
-      Worker worker,
+      Worker.Factory workers,
       EventLoop loop,
       WalWriter walWriter,
       WalFilePool filePool,
@@ -48,7 +50,11 @@ final class Checkpointer {
       StorageConfig config,
       long startPosition) {
     this.disk = disk;
-    this.worker = worker;
+    this.worker = workers.createWorker("checkpointer");
+    this.syncWorkers =
+        IntStream.range(0, SegmentSyncer.WORKER_COUNT)
+            .mapToObj(index -> workers.createWorker("checkpoint-sync-" + index))
+            .toList();
     this.loop = loop;
     this.walWriter = walWriter;
     this.filePool = filePool;
@@ -73,7 +79,7 @@ final class Checkpointer {
 
   /** Returns whether further growth of the WAL would risk that recovery exhausts the heap. */
   boolean isBacklogged() {
-    return getUncheckpointedBytes() > 3 * config.checkpointBytes();
+    return getUncheckpointedBytes() > getMaxUncheckpointedBytes();
   }
 
   void onStateChanged() {
@@ -145,16 +151,22 @@ final class Checkpointer {
   private void submitCheckpoint(
       Checkpoint checkpoint, Set<String> unsyncedPaths, List<String> deletedPaths) {
     deletedPaths.forEach(unsyncedPaths::remove);
-    // One file at a time, so that a WAL fsync never queues behind more than one of them.
-    for (String path : unsyncedPaths) {
-      worker.submit(
-          () -> {
-            try (Disk.File file = disk.openFile(path)) {
-              file.sync();
-            }
-          });
-    }
-    if (!unsyncedPaths.isEmpty()) {
+    Runnable onSynced = () -> replaceCheckpoint(checkpoint, !unsyncedPaths.isEmpty(), deletedPaths);
+    new SegmentSyncer(disk, syncWorkers, unsyncedPaths, this::isOverdue, onSynced).startSyncs();
+  }
+
+  /** Returns whether half of the WAL's limit is used. */
+  private boolean isOverdue() {
+    return getUncheckpointedBytes() > getMaxUncheckpointedBytes() / 2;
+  }
+
+  private long getMaxUncheckpointedBytes() {
+    return 3 * config.checkpointBytes();
+  }
+
+  private void replaceCheckpoint(
+      Checkpoint checkpoint, boolean hasWrittenSegments, List<String> deletedPaths) {
+    if (hasWrittenSegments) {
       worker.submit(
           () -> {
             disk.syncDirectory(SegmentInfo.DIRECTORY);

@@ -152,7 +152,7 @@ public final class NodeStorage implements AutoCloseable {
     this.checkpointer =
         new Checkpointer(
             disk,
-            addWorker("checkpointer"),
+            this::addWorker,
             firstLoop,
             walWriter,
             filePool,

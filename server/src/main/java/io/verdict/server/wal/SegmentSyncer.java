@@ -1,0 +1,64 @@
+package io.verdict.server.wal;
+
+import io.verdict.runtime.Disk;
+import io.verdict.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Syncs the segment files of one checkpoint. It takes one at a time, so that a WAL fsync queues
+ * behind at most one of them, unless the WAL would reach its limit first. It is thread-safe.
+ */
+final class SegmentSyncer {
+  static final int WORKER_COUNT = 8;
+
+  private final Disk disk;
+  private final ArrayDeque<Worker> idleWorkers;
+  private final Queue<String> remainingPaths;
+  private final BooleanSupplier isUrgent;
+  private final Runnable onSynced;
+  private int runningCount;
+
+  /** {@code onSynced} runs once, on any thread, when every file of {@code paths} is durable. */
+  SegmentSyncer(
+      Disk disk,
+      List<Worker> workers,
+      Collection<String> paths,
+      BooleanSupplier isUrgent,
+      Runnable onSynced) {
+    this.disk = disk;
+    this.idleWorkers = new ArrayDeque<>(workers);
+    this.remainingPaths = new ArrayDeque<>(paths);
+    this.isUrgent = isUrgent;
+    this.onSynced = onSynced;
+  }
+
+  synchronized void startSyncs() {
+    while (!remainingPaths.isEmpty()
+        && !idleWorkers.isEmpty()
+        && (runningCount == 0 || isUrgent.getAsBoolean())) {
+      String path = remainingPaths.remove();
+      Worker worker = idleWorkers.pop();
+      runningCount++;
+      worker.submit(
+          () -> {
+            try (Disk.File file = disk.openFile(path)) {
+              file.sync();
+            }
+            completeSync(worker);
+          });
+    }
+    if (runningCount == 0) {
+      onSynced.run();
+    }
+  }
+
+  private synchronized void completeSync(Worker worker) {
+    idleWorkers.push(worker);
+    runningCount--;
+    startSyncs();
+  }
+}
