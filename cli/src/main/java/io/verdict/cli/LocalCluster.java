@@ -265,7 +265,7 @@ record LocalCluster(List<LocalNode> nodes) {
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-Xmx" + heapMib + "m",
                 "-Xms" + heapMib + "m",
-                "-XX:+IgnoreUnrecognizedVMOptions", 
+                "-XX:+IgnoreUnrecognizedVMOptions",
                 "-XX:+UseTransparentHugePages", // Only on Linux.
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:+UseCompactObjectHeaders", // Experimental in JDK 24, and absent before.

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionDeferrals {
   private static final int MAX_DEFERRED_TRANSACTIONS = 4_096;
+  private static final int OPEN_TIME_PER_WAIT = 8;
 
   private final BrokerContext context;
   private final DeferralScheduler scheduler;
@@ -124,6 +125,31 @@ final class PartitionDeferrals {
               }
             });
     return true;
+  }
+
+  /**
+   * Notes a commit. A transaction that was slow itself counts as blocked only after a further wait.
+   * Otherwise, where all transactions are long, each that ends just after its successor would be
+   * deferred.
+   */
+  void recordCommit(PartitionTransaction transaction) {
+    long openNanos = context.loop().getMonotonicNanos() - transaction.openNanos;
+    long delayNanos = scheduler.getDelayNanos();
+    long producerId = transaction.id.producerId();
+    long baseOffset = transaction.getLastOffset();
+    if (openNanos <= delayNanos) {
+      recordCommittedBatch(producerId, baseOffset);
+    } else if (baseOffset > state.getLastStableOffset()) {
+      context
+          .loop()
+          .schedule(
+              Math.min(
+                  context.getTiming().getMaxDeferralDelayNanos(), openNanos / OPEN_TIME_PER_WAIT),
+              () -> recordCommittedBatch(producerId, baseOffset));
+    }
+    if (transaction.isNative) {
+      scheduler.recordOpenTime(openNanos);
+    }
   }
 
   /** Notes a batch that readers could have now, if no open transaction preceded it. */

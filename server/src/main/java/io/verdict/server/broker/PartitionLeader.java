@@ -321,12 +321,7 @@ final class PartitionLeader {
     context.monitor().recordDecision(transaction);
     deferrals.scheduleAdvance();
     if (transaction.status == PartitionTransaction.Status.COMMITTED) {
-      deferrals.recordCommittedBatch(transaction.id.producerId(), transaction.getLastOffset());
-      if (transaction.isNative) {
-        context
-            .deferrals()
-            .recordOpenTime(context.loop().getMonotonicNanos() - transaction.openNanos);
-      }
+      deferrals.recordCommit(transaction);
     }
   }
 

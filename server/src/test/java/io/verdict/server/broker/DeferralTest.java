@@ -10,6 +10,7 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.EvidenceMessage.Finding;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,32 @@ class DeferralTest {
     assertThat(slowProducer.locateWrite(second, 2)).isEqualTo(6);
     assertThat(otherProducer.locateWrite(passing, 4)).isEqualTo(4);
     assertThat(fixture.readValues(5)).isEqualTo(Map.of(5L, "slow", 6L, "b", 7L, "c"));
+  }
+
+  @Test
+  void longTransactionThatEndsJustAfterItsSuccessorKeepsItsOffsets() {
+    TransactionId firstId = commitSecondOfTwoLongTransactions();
+    fixture.runForMillis(100);
+    shard.pushOutcome(firstId, true);
+    fixture.runForMillis(20);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(0L, "first", 1L, "second"));
+  }
+
+  @Test
+  void longTransactionPassesItsPredecessorAfterAFurtherWait() {
+    commitSecondOfTwoLongTransactions();
+    fixture.runForMillis(200);
+
+    assertThat(fixture.readValues(0)).isEqualTo(Map.of(1L, "second"));
+  }
+
+  private TransactionId commitSecondOfTwoLongTransactions() {
+    TransactionId firstId = slowProducer.writeValues("first").transactionId();
+    TransactionId secondId = otherProducer.writeValues("second").transactionId();
+    fixture.runForMillis(900);
+    shard.pushOutcome(secondId, true);
+    return firstId;
   }
 
   @Test
