@@ -21,15 +21,15 @@ final class CompactionFilter {
   /** The protocol's limit on an idempotent producer's unacknowledged batches per partition. */
   private static final int RETRIABLE_BATCH_COUNT = 5;
 
-  /** Fits a table of 24 MiB. */
-  private static final int MAX_KEY_COUNT = 700_000;
+  /** Fits a table of 35 MiB. */
+  private static final int MAX_KEY_COUNT = 1_200_000;
 
   private static final byte[] EMPTY = {};
 
   private final long startOffset;
   private final long dirtyOffset;
   private final Set<Long> producerIds;
-  private final LatestOffsets latestOffsets = new LatestOffsets();
+  private final LatestOffsets latestOffsets;
   private final Map<Long, Queue<Long>> retriableOffsetsByProducer = new HashMap<>();
 
   /**
@@ -38,7 +38,9 @@ final class CompactionFilter {
    * @param dirtyOffset the first offset that no pass has compacted
    * @param producerIds the idempotent producers that have sequence state
    */
-  CompactionFilter(long startOffset, long dirtyOffset, Set<Long> producerIds) {
+  CompactionFilter(long startOffset, long dirtyOffset, long endOffset, Set<Long> producerIds) {
+    this.latestOffsets =
+        new LatestOffsets((int) Math.min(MAX_KEY_COUNT, Math.max(0, endOffset - dirtyOffset)));
     this.startOffset = startOffset;
     this.dirtyOffset = dirtyOffset;
     this.producerIds = producerIds;

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class CompactionPass {
   private static final int MAX_BATCH_OVERHEAD_BYTES = 80;
 
+  /** Each read waits twice for the event loop. */
+  private static final int CHUNKS_PER_READ = 4;
+
   private final Partition partition;
   private final PartitionCleaner cleaner;
   private final CompactionQueue queue;
@@ -76,7 +79,7 @@ final class CompactionPass {
             producerIds.add(owner.producerId());
           }
         });
-    filter = new CompactionFilter(chunkStartOffset, dirtyOffset, producerIds);
+    filter = new CompactionFilter(chunkStartOffset, dirtyOffset, endOffset, producerIds);
   }
 
   void indexKeys() {
@@ -186,7 +189,8 @@ final class CompactionPass {
     } else if (readOffset < dirtyOffset) {
       reader.compactedReader.readPage(readOffset, onRead);
     } else {
-      reader.readBatches(readOffset, chunkBytes, result -> onRead.accept(convertResult(result)));
+      reader.readBatches(
+          readOffset, CHUNKS_PER_READ * chunkBytes, result -> onRead.accept(convertResult(result)));
     }
   }
 

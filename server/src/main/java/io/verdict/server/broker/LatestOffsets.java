@@ -11,15 +11,20 @@ final class LatestOffsets {
   /** A slot has the two halves of the hash, and the offset plus 1, which is 0 if it is free. */
   private static final int SLOT_LENGTH = 3;
 
-  private long[] slots = new long[SLOT_LENGTH * 16];
+  private long[] slots;
   private int keyCount;
+
+  /** The table grows only if it gets an eighth more keys than {@code expectedKeyCount}. */
+  LatestOffsets(int expectedKeyCount) {
+    slots = new long[SLOT_LENGTH * (expectedKeyCount / 4 * 5 + 16)];
+  }
 
   int getKeyCount() {
     return keyCount;
   }
 
   void putOffset(ByteBuffer key, long offset) {
-    if (4L * SLOT_LENGTH * keyCount >= 3L * slots.length) {
+    if (10L * SLOT_LENGTH * keyCount >= 9L * slots.length) {
       growTable();
     }
     ByteBuffer hash = hashKey(key);

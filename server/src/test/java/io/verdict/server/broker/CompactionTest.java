@@ -97,7 +97,7 @@ class CompactionTest {
   @Test
   void startsTheNextPassAtOnceIfTheTableOfKeysWasFull() {
     topic.configureTopic("min.compaction.lag.ms", "3600000");
-    for (int firstKey = 0; firstKey < 800_000; firstKey += 20_000) {
+    for (int firstKey = 0; firstKey < 1_320_000; firstKey += 20_000) {
       topic.appendRecords(
           IntStream.range(firstKey, firstKey + 20_000)
               .mapToObj(key -> key + "=1")
@@ -106,7 +106,7 @@ class CompactionTest {
     topic.runCompaction();
     topic.configureTopic("min.compaction.lag.ms", "0");
     cluster.simulator.runUntil(
-        () -> topic.getCompactedLog().getEndOffset() >= 700_000, Duration.ofMinutes(2));
+        () -> topic.getCompactedLog().getEndOffset() >= 1_200_000, Duration.ofMinutes(2));
     long firstChunkIndex = topic.getCompactedLog().getChunks().iterator().next().index();
 
     cluster.runForMillis(1_500);
