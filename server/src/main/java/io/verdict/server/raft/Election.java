@@ -139,7 +139,10 @@ final class Election implements LeaderSelection {
     long nowNanos = host.getNowNanos();
     long timeoutNanos = leaderTimeout.getNanos();
     leaderLeaseEndNanos = nowNanos + timeoutNanos * 3 / 4;
-    setCampaignDelay(timeoutNanos);
+    // The pre-vote changes nothing, so its round trip may overlap the end of the timeout.
+    setCampaignDelay(
+        timeoutNanos
+            - Math.min(health.getQuorumRoundTripNanos(host.getNodeId()), timeoutNanos / 4));
   }
 
   /** Starts failover without waiting for the timeout. */
@@ -210,6 +213,13 @@ final class Election implements LeaderSelection {
       replica.getPeerIds().forEach(id -> host.sendToNode(id, replica.getGroupId(), declined));
     } else if (resign.successorId() == NO_NODE) {
       onLeaderLoss("the leader resigned");
+      // There is no leader left that a pre-vote would protect.
+      if (staggerNanos == 0
+          && replica.getTerm() == resign.term()
+          && isEligible()
+          && host.getStore().getStallNanos() <= timing.getStaggerNanos()) {
+        requestVotes();
+      }
     } else {
       leaderLeaseEndNanos = 0;
     }

@@ -126,6 +126,15 @@ class RaftElectionTest {
   }
 
   @Test
+  void replacesAResignedLeaderWithoutAPreVote() {
+    startCluster(1);
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(40), Duration.ofMillis(41));
+
+    // The resignation, a vote and the first entry.
+    assertThat(measureFailoverMillis(node -> node.host.deposeLeaders())).isBetween(200L, 240L);
+  }
+
+  @Test
   void leaderWithAStalledDiskKeepsCommittingAndThenHandsOver() {
     startCluster(1);
 
