@@ -1,18 +1,18 @@
 package io.verdict.server.controller;
 
+import com.google.common.base.Suppliers;
 import io.verdict.protocol.message.ControllerMessage.PeerMeasurement;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment.Cause;
-import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An overloaded broker looks slow or silent too, and its demotion passes the overload on. No
  * measurement separates the two cases reliably, so the demotions are bounded instead: on suspicion,
- * the brokers that share a partition are demoted one at a time, and two per minute at most. See
- * journal/leadership-follows-service.md.
+ * the brokers that share a partition are demoted one at a time, and under load two a minute at
+ * most. See journal/leadership-follows-service.md.
  */
 final class ImpairmentDetector {
   private static final long IDLE_WRITE_RATE = 100;
@@ -77,6 +77,8 @@ final class ImpairmentDetector {
     List<BrokerSession> sessions = liveness.listUpSessions();
     ServiceEvidence evidence = new ServiceEvidence(timing, sessions, nowNanos);
     long toleranceNanos = getSilenceToleranceNanos(sessions, nowNanos);
+    Supplier<BrokerAssignments> assignments =
+        Suppliers.memoize(() -> new BrokerAssignments(metadata, traffic));
     boolean changed = false;
     for (BrokerSession session : sessions) {
       session.isHeardByPeers = evidence.isHeardByAllWitnesses(session.identity.nodeId());
@@ -85,9 +87,9 @@ final class ImpairmentDetector {
       changed |= record.updateSymptom(symptom, nowNanos);
       if (symptom != null
           && !record.isDemoted()
-          && shouldDemote(session, symptom.cause(), evidence, sessions)) {
+          && shouldDemote(session, symptom.cause(), evidence, assignments.get(), sessions)) {
         boolean followsPeerDemotion =
-            streamPeers(session).anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
+            streamPeers(session, assignments).anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
         record.startDemotion(symptom, followsPeerDemotion, nowNanos);
         changed = true;
       }
@@ -137,7 +139,11 @@ final class ImpairmentDetector {
   }
 
   private boolean shouldDemote(
-      BrokerSession session, Cause cause, ServiceEvidence evidence, List<BrokerSession> sessions) {
+      BrokerSession session,
+      Cause cause,
+      ServiceEvidence evidence,
+      BrokerAssignments assignments,
+      List<BrokerSession> sessions) {
     if (!session.isHealthy()) {
       return true;
     }
@@ -153,16 +159,16 @@ final class ImpairmentDetector {
     if (cause == Cause.DISK || hasStalledLoop(session, nowNanos)) {
       return true;
     }
-    long writeRate = traffic.sumRates(PartitionMetadata::leaderId).get(session.identity.nodeId());
-    if (streamPeers(session)
-        .anyMatch(peer -> peer.holdsDown(session.service, writeRate < IDLE_WRITE_RATE, nowNanos))) {
+    boolean isIdle = assignments.getWriteRate(session.identity.nodeId()) < IDLE_WRITE_RATE;
+    if (streamPeers(session, assignments)
+        .anyMatch(peer -> peer.holdsDown(session.service, isIdle, nowNanos))) {
       return false;
     }
     return cause == Cause.UNRESPONSIVE
-        || (streamPeers(session).anyMatch(peer -> !peer.isImpaired())
+        || (streamPeers(session, assignments).anyMatch(peer -> !peer.isImpaired())
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
-                    && !isOnlyBusy(session.identity.nodeId(), writeRate, evidence))));
+                    && !isOnlyBusy(session.identity.nodeId(), evidence, assignments))));
   }
 
   /** A silence as long as the heartbeat timeout is a failure, and no longer a suspicion. */
@@ -172,30 +178,21 @@ final class ImpairmentDetector {
   }
 
   /** Returns whether a hot key, or the partitions of a peer, explain a broker's round trip. */
-  private boolean isOnlyBusy(int nodeId, long writeRate, ServiceEvidence evidence) {
+  private boolean isOnlyBusy(int nodeId, ServiceEvidence evidence, BrokerAssignments assignments) {
     if (evidence.getRoundTripNanos(nodeId)
         >= evidence.getMedianRoundTripNanos() + timing.getOverloadedRoundTripNanos()) {
       return false;
     }
 
-    long meanRate = traffic.getTotalRate() / liveness.countUpBrokers();
+    long writeRate = assignments.getWriteRate(nodeId);
+    long meanRate = assignments.getTotalWriteRate() / liveness.countUpBrokers();
     return (writeRate >= config.minBalancedWriteRate() && writeRate > BUSY_RATE_RATIO * meanRate)
-        || metadata.getPartitions().stream()
-            .anyMatch(
-                partition ->
-                    partition.leaderId() == nodeId && partition.targetNodeIds()[0] != nodeId);
+        || assignments.leadsForPeer(nodeId);
   }
 
   /** Returns the records of the live brokers that share a partition with {@code session}. */
-  private Stream<ServiceRecord> streamPeers(BrokerSession session) {
-    int nodeId = session.identity.nodeId();
-    return metadata.getPartitions().stream()
-        .map(PartitionMetadata::replicaNodeIds)
-        .filter(replicaNodeIds -> NodeIds.contains(replicaNodeIds, nodeId))
-        .flatMapToInt(Arrays::stream)
-        .filter(peerId -> peerId != nodeId)
-        .distinct()
-        .boxed()
+  private Stream<ServiceRecord> streamPeers(BrokerSession session, BrokerAssignments assignments) {
+    return assignments.getPeerIds(session.identity.nodeId()).stream()
         .flatMap(peerId -> Stream.ofNullable(liveness.getUpSession(peerId)))
         .map(peer -> peer.service);
   }

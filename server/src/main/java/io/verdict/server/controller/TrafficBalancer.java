@@ -71,10 +71,16 @@ final class TrafficBalancer {
         || !metadata.getPartitions().stream().allMatch(traffic::isMeasured)) {
       return;
     }
+    long lowestRate =
+        metadata.getBrokers().stream()
+            .mapToLong(broker -> rates.get(broker.nodeId()))
+            .min()
+            .orElse(0);
+    double minRate = Math.max(config.minBalancedWriteRate(), MAX_RATE_RATIO * lowestRate);
     for (PartitionMetadata partition : metadata.getPartitions()) {
       int nodeId = getPreferredId(partition);
       long rate = rates.get(nodeId);
-      if (rate >= config.minBalancedWriteRate()
+      if (rate >= minRate
           && rate > MAX_RATE_RATIO * rates.get(findLeastLoadedId(partition, rates))) {
         imbalanceStartNanosByNodeId.put(nodeId, previousStarts.getOrDefault(nodeId, nowNanos));
       }
