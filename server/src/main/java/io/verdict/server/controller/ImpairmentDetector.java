@@ -89,7 +89,8 @@ final class ImpairmentDetector {
           && !record.isDemoted()
           && shouldDemote(session, symptom.cause(), evidence, assignments.get(), sessions)) {
         boolean followsPeerDemotion =
-            streamPeers(session, assignments).anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
+            streamPeers(session, assignments.get())
+                .anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
         record.startDemotion(symptom, followsPeerDemotion, nowNanos);
         changed = true;
       }
