@@ -20,7 +20,7 @@ public interface KeyValueStore {
   long getTableBytes(long tableId) throws IOException;
 
   /** Writes {@code entries}, and creates the table if it does not exist. */
-  void putEntries(long tableId, List<Entry> entries) throws IOException;
+  void putEntries(long tableId, Iterable<Entry> entries) throws IOException;
 
   /**
    * Writes at least one entry, in ascending order. Reads may miss them until {@link
@@ -50,8 +50,8 @@ public interface KeyValueStore {
   /** Makes all earlier writes durable. */
   void flushWrites() throws IOException;
 
-  /** Retries the writes that wait for disk space, and returns how many still do. */
-  default int retryDeferredWrites() throws IOException {
+  /** Returns the number of entries that stay on the heap until a flush has written them. */
+  default int getBufferedEntryCount() {
     return 0;
   }
 

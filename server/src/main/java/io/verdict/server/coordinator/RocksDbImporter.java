@@ -15,17 +15,14 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
-/**
- * Writes sorted entries straight into table files, which spares them the write buffers and every
- * compaction. One thread uses it at a time.
- */
+/** Writes sorted entries into table files. One thread uses it at a time, but any may close it. */
 final class RocksDbImporter implements AutoCloseable {
   private static final long TARGET_FILE_BYTES = 256L << 20;
 
   /** Moves a complete file into a table. */
   @FunctionalInterface
   interface FileIngester {
-    void ingestFile(long tableId, Path file) throws RocksDBException, IOException;
+    void ingestFile(long tableId, Path file) throws IOException;
   }
 
   private final Path directory;
@@ -37,6 +34,7 @@ final class RocksDbImporter implements AutoCloseable {
 
   private final Map<Long, OpenFile> filesByTableId = new TreeMap<>();
   private long fileCount;
+  private boolean isClosed;
 
   private final class OpenFile {
     final Path path = directory.resolve(fileCount++ + ".part");
@@ -52,7 +50,9 @@ final class RocksDbImporter implements AutoCloseable {
     deleteDirectory();
   }
 
-  void addEntries(long tableId, List<Entry> sortedEntries) throws RocksDBException, IOException {
+  synchronized void addEntries(long tableId, List<Entry> sortedEntries)
+      throws RocksDBException, IOException {
+    checkOpen();
     OpenFile file = filesByTableId.get(tableId);
     if (file != null
         && (file.writer.fileSize() >= TARGET_FILE_BYTES
@@ -72,15 +72,23 @@ final class RocksDbImporter implements AutoCloseable {
     }
   }
 
-  void finishFiles() throws RocksDBException, IOException {
+  synchronized void finishFiles() throws RocksDBException, IOException {
+    checkOpen();
     for (Map.Entry<Long, OpenFile> entry : new TreeMap<>(filesByTableId).entrySet()) {
       finishFile(entry.getKey(), entry.getValue());
     }
     deleteDirectory();
   }
 
+  synchronized void discardFiles() throws IOException {
+    filesByTableId.values().forEach(file -> file.writer.close());
+    filesByTableId.clear();
+    deleteDirectory();
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     filesByTableId.values().forEach(file -> file.writer.close());
     fileOptions.close();
     options.close();
@@ -91,6 +99,12 @@ final class RocksDbImporter implements AutoCloseable {
     file.writer.close();
     filesByTableId.remove(tableId);
     ingester.ingestFile(tableId, file.path);
+  }
+
+  private void checkOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("The key-value store of " + directory + " is closed");
+    }
   }
 
   private void deleteDirectory() throws IOException {

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.runtime.Disk.DiskFullException;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.KeyValueStore.CorruptStoreException;
 import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
@@ -40,14 +40,13 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A store with one RocksDB column family per table, so that expiry deletes whole files. RocksDB's
- * own write-ahead log is off: the state log is replayed from the last flush.
+ * A store with one RocksDB column family per table, so that expiry deletes whole files. Every write
+ * adds a sorted file, so RocksDB's own write buffers and log stay empty, and it is meant to be used
+ * through a {@link BufferedStore}.
  */
 final class RocksDbStore implements KeyValueStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
@@ -59,6 +58,7 @@ final class RocksDbStore implements KeyValueStore {
   /** Above a full write buffer, and below the free space that the node's storage keeps. */
   private static final long FLUSH_SPACE_BYTES = 128L << 20;
 
+  private static final int WRITE_BATCH_SIZE = 1_024;
   private static final long READAHEAD_BYTES = 128 << 10;
 
   private final Path directory;
@@ -66,7 +66,7 @@ final class RocksDbStore implements KeyValueStore {
   private final DBOptions databaseOptions;
   private final Executor lookupThreads;
   private final RocksDbImporter importer;
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final RocksDbImporter flushImporter;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final NavigableMap<Long, ColumnFamilyHandle> tables = new ConcurrentSkipListMap<>();
 
@@ -96,6 +96,13 @@ final class RocksDbStore implements KeyValueStore {
             directory.resolve("import"),
             new Options(databaseOptions, tableOptions),
             this::ingestFile);
+    // A flushed file is small, and is soon compacted.
+    flushImporter =
+        new RocksDbImporter(
+            directory.resolve("flush"),
+            new Options(databaseOptions, tableOptions)
+                .setCompressionType(CompressionType.NO_COMPRESSION),
+            (tableId, file) -> ingestFile(tableId, loadIntoPageCache(file)));
     createDurableDirectory(directory.toAbsolutePath());
     waitForDiskSpace(METADATA_SPACE_BYTES);
     database = runLocked(handleLock.writeLock(), this::openDatabase);
@@ -148,51 +155,55 @@ final class RocksDbStore implements KeyValueStore {
         });
   }
 
+  /** Requires ascending {@code entries} and one caller at a time. They are durable on return. */
   @Override
-  public void putEntries(long tableId, List<Entry> entries) throws IOException {
-    runWrite(
-        () -> {
-          writeBatch(tableId, entries);
-          return true;
-        });
+  public void putEntries(long tableId, Iterable<Entry> entries) throws IOException {
+    waitForDiskSpace(FLUSH_SPACE_BYTES);
+    try {
+      for (List<Entry> batch : Iterables.partition(entries, WRITE_BATCH_SIZE)) {
+        flushImporter.addEntries(tableId, batch);
+      }
+      flushImporter.finishFiles();
+    } catch (RocksDBException failure) {
+      throw translateFailure(failure);
+    } finally {
+      flushImporter.discardFiles();
+    }
   }
 
-  private void writeBatch(long tableId, List<Entry> entries) throws RocksDBException, IOException {
-    ColumnFamilyHandle table = openTable(tableId);
-    try (WriteBatch batch = new WriteBatch()) {
-      for (Entry entry : entries) {
-        batch.put(table, entry.key(), entry.value());
-      }
-      database.write(writeOptions, batch);
-    }
+  /** RocksDB evicts a file that it writes for ingestion, but every lookup needs its filter. */
+  private static Path loadIntoPageCache(Path file) throws IOException {
+    Files.copy(file, OutputStream.nullOutputStream());
+    return file;
   }
 
   @Override
   public void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
     waitForDiskSpace(FLUSH_SPACE_BYTES);
-    putEntries(tableId, List.of()); // Reopens a database that had run out of space.
-    runLocked(
-        handleLock.readLock(),
-        () -> {
-          importer.addEntries(tableId, sortedEntries);
-          return true;
-        });
+    try {
+      importer.addEntries(tableId, sortedEntries);
+    } catch (RocksDBException failure) {
+      throw translateFailure(failure);
+    }
   }
 
   @Override
   public void completeImport() throws IOException {
-    flushWrites(); // Waits for space, and reopens a database that had run out of it.
-    runLocked(
-        handleLock.readLock(),
-        () -> {
-          importer.finishFiles();
-          return true;
-        });
+    waitForDiskSpace(FLUSH_SPACE_BYTES);
+    try {
+      importer.finishFiles();
+    } catch (RocksDBException failure) {
+      throw translateFailure(failure);
+    }
   }
 
-  private void ingestFile(long tableId, Path file) throws RocksDBException, IOException {
+  private void ingestFile(long tableId, Path file) throws IOException {
     try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
-      database.ingestExternalFile(openTable(tableId), List.of(file.toString()), options);
+      runWrite(
+          () -> {
+            database.ingestExternalFile(openTable(tableId), List.of(file.toString()), options);
+            return true;
+          });
     }
   }
 
@@ -289,17 +300,7 @@ final class RocksDbStore implements KeyValueStore {
 
   @Override
   public void flushWrites() throws IOException {
-    waitForDiskSpace(FLUSH_SPACE_BYTES);
-    runWrite(
-        () -> {
-          try (FlushOptions options =
-              new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            for (ColumnFamilyHandle table : tables.values()) {
-              database.flush(options, table);
-            }
-          }
-          return true;
-        });
+    runLocked(handleLock.readLock(), () -> true); // It fails if the store is closed.
   }
 
   /** Runs {@code operation}, and once more in a reopened database if space has returned. */
@@ -316,29 +317,16 @@ final class RocksDbStore implements KeyValueStore {
     }
   }
 
-  /**
-   * After running out of space, RocksDB refuses writes until it is reopened. Without its
-   * write-ahead log that discards the write buffers, so they are copied.
-   */
-  private boolean reopenDatabase() throws RocksDBException, IOException {
+  /** After running out of space, RocksDB refuses new files until it is reopened. */
+  private boolean reopenDatabase() throws IOException {
     LOG.warn("Reopening {}, which ran out of disk space", directory);
-    Map<Long, List<Entry>> unflushed = new TreeMap<>();
-    for (long tableId : tables.keySet()) {
-      unflushed.put(
-          tableId, scanTable(tableId, ReadTier.MEMTABLE_TIER, new byte[0], Long.MAX_VALUE));
-    }
     closeDatabase();
     try {
       database = openDatabase();
-      closed = false;
-      for (Map.Entry<Long, List<Entry>> table : unflushed.entrySet()) {
-        writeBatch(table.getKey(), table.getValue());
-      }
-    } catch (RocksDBException | DiskFullException failure) {
-      // Writes are missing, so no read may follow. The next start replays the state log.
-      closeDatabase();
+    } catch (RocksDBException failure) {
       throw new IOException("Cannot reopen the key-value store " + directory, failure);
     }
+    closed = false;
     return true;
   }
 
@@ -350,11 +338,11 @@ final class RocksDbStore implements KeyValueStore {
   }
 
   void close() {
+    importer.close();
+    flushImporter.close();
     handleLock.writeLock().lock();
     try {
       closeDatabase();
-      writeOptions.close();
-      importer.close();
     } finally {
       handleLock.writeLock().unlock();
     }

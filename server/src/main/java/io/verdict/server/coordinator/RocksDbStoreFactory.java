@@ -29,17 +29,15 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBufferManager;
 
 /**
- * Opens the RocksDB stores of one node. They share one memory budget for write buffers, Bloom
- * filters, indexes and data blocks.
+ * Opens the RocksDB stores of one node. They share one memory budget for Bloom filters, indexes and
+ * data blocks.
  */
 public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoCloseable {
-  /** Holds the Bloom filters of about 500 million keys, besides the write buffers. */
+  /** Holds the Bloom filters of about 700 million keys. */
   public static final long DEFAULT_MEMORY_BYTES = 1L << 30;
 
-  private static final long MAX_WRITE_BUFFER_BYTES = 32L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   /** More sorted runs lower the write amplification, but each adds a probe to every lookup. */
@@ -61,7 +59,6 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
 
   private final Path directory;
   private final Cache cache;
-  private final WriteBufferManager writeBuffers;
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final RecoveryBlocker recoveryBlocker = new RecoveryBlocker();
   private final CompressionOptions compression = new CompressionOptions().setLevel(1);
@@ -78,7 +75,6 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   public RocksDbStoreFactory(Path directory, long memoryBytes) {
     this.directory = directory;
     cache = new LRUCache(memoryBytes, -1, false, 0.8);
-    writeBuffers = new WriteBufferManager(memoryBytes / 4, cache);
     // Records are never overwritten, so there is no space amplification to compact away.
     compaction =
         new CompactionOptionsUniversal()
@@ -90,30 +86,20 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
         new DBOptions()
             .setCreateIfMissing(true)
             .setListeners(List.of(recoveryBlocker))
-            .setWriteBufferManager(writeBuffers)
-            .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
             // Spreads writeback, which would otherwise delay the fsyncs of the node's WAL.
             .setBytesPerSync(1 << 20)
             .setAllowFAllocate(false)
-            // The state log restores unflushed writes.
-            .setAvoidFlushDuringShutdown(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setStatsDumpPeriodSec(0)
             .setKeepLogFileNum(2);
     tableOptions =
         new ColumnFamilyOptions()
-            .setWriteBufferSize(Math.min(MAX_WRITE_BUFFER_BYTES, memoryBytes / 16))
-            .setMaxWriteBufferNumber(4)
-            .setMemtablePrefixBloomSizeRatio(0.02)
-            .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.ZSTD_COMPRESSION)
             .setCompressionOptions(compression)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
             .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
-            .setLevel0SlowdownWritesTrigger(6 * SORTED_RUN_TARGET)
-            .setLevel0StopWritesTrigger(8 * SORTED_RUN_TARGET)
             .setTargetFileSizeBase(256L << 20)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
@@ -151,7 +137,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
         new RocksDbStore(
             directory.resolve("shard-" + shard), databaseOptions, tableOptions, lookupThreads);
     stores.add(store);
-    return new FullDiskBuffer(store);
+    return new BufferedStore(store);
   }
 
   /** Closes every store without flushing it. Later calls to a store throw an IOException. */
@@ -166,7 +152,6 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     compression.close();
     recoveryBlocker.close();
     filter.close();
-    writeBuffers.close();
     cache.close();
   }
 

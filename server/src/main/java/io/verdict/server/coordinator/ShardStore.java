@@ -28,7 +28,10 @@ final class ShardStore implements StateMachine.ExternalState {
   private static final int MAX_QUEUED_BATCH_COUNT = 2;
 
   /** About 40 MB of heap. */
-  static final int MAX_PENDING_WRITES = 250_000;
+  private static final int MAX_PENDING_WRITES = 250_000;
+
+  /** About 11 MB of heap. Twice as many are buffered only if the disk is full or too slow. */
+  static final int FLUSH_ENTRY_COUNT = 250_000;
 
   private final int shard;
   private final EventLoop loop;
@@ -46,10 +49,9 @@ final class ShardStore implements StateMachine.ExternalState {
   private boolean submitScheduled;
   private int pendingWriteCount;
 
-  /** The writes that wait on the heap for disk space. Set by the worker. */
-  private volatile int deferredWriteCount;
-
   // Set by the workers.
+  private volatile int bufferedEntryCount;
+  private volatile boolean isFlushingFullBuffer;
   private volatile long storedBytes;
   private volatile int measuredTableCount;
   private volatile byte[] savedCopyCursor = {};
@@ -205,7 +207,7 @@ final class ShardStore implements StateMachine.ExternalState {
 
   @Override
   public boolean isBacklogged() {
-    return pendingWriteCount + deferredWriteCount >= MAX_PENDING_WRITES;
+    return pendingWriteCount >= MAX_PENDING_WRITES || bufferedEntryCount >= 2 * FLUSH_ENTRY_COUNT;
   }
 
   @Override
@@ -252,7 +254,7 @@ final class ShardStore implements StateMachine.ExternalState {
       write.writeRecords(schema);
     }
     schema.completeWrites(horizonMillis, baseIndex);
-    deferredWriteCount = getTables().retryDeferredWrites();
+    flushIfBufferIsFull();
     @Nullable KeyRecord[] keyRecords = schema.getKeys(submitted.keys);
     List<Runnable> queryCallbacks = new ArrayList<>(submitted.queries.size());
     for (Query<Runnable> query : submitted.queries) {
@@ -265,6 +267,19 @@ final class ShardStore implements StateMachine.ExternalState {
       measureStoredBytes();
     }
     loop.execute(() -> completeBatch(submitted, keyRecords, queryCallbacks));
+  }
+
+  private void flushIfBufferIsFull() {
+    boolean wasFlushing = isFlushingFullBuffer;
+    bufferedEntryCount = getTables().getBufferedEntryCount();
+    if (bufferedEntryCount >= FLUSH_ENTRY_COUNT && !wasFlushing) {
+      isFlushingFullBuffer = true;
+      maintenanceWorker.submit(
+          () -> {
+            getTables().flushWrites();
+            isFlushingFullBuffer = false;
+          });
+    }
   }
 
   private void completeBatch(

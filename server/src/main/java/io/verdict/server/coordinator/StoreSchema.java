@@ -37,9 +37,11 @@ final class StoreSchema {
   /** With 128 bits of SHA-256, 10 billion keys collide with a probability below 2^-62. */
   private static final int DIGEST_BYTES = 16;
 
+  static final int DIGEST_KEY_BYTES = 1 + DIGEST_BYTES;
+
   // The first byte of a store key.
   private static final byte COMPLETE_INDEX = 0;
-  private static final byte IDEMPOTENCY_KEY = 1;
+  static final byte IDEMPOTENCY_KEY = 1;
   private static final byte OUTCOME_PAGE = 2;
   private static final byte CLOSED_EPOCH = 3;
   private static final byte OPEN_REQUEST = 4;
@@ -49,7 +51,7 @@ final class StoreSchema {
 
   private static final byte[] COPY_CURSOR_KEY = {COMPLETE_INDEX, 1};
   private static final byte[] ZERO_DIGEST_KEY =
-      Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, 1 + DIGEST_BYTES);
+      Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, DIGEST_KEY_BYTES);
 
   static final Codec<KeyRecord> KEY_CODEC = Codec.of(KeyRecord.class);
   private static final VersionedCodec<OutcomePage.Image> PAGE_CODEC =
@@ -358,6 +360,11 @@ final class StoreSchema {
 
   static byte[] encodeKey(String idempotencyKey) {
     return createDigestKey(IDEMPOTENCY_KEY, idempotencyKey, 0).array();
+  }
+
+  /** Returns whether {@code key} has the form that {@link #encodeKey} returns. */
+  static boolean isDigestKey(byte[] key) {
+    return key.length == DIGEST_KEY_BYTES && key[0] == IDEMPOTENCY_KEY;
   }
 
   private static byte[] createRangeKey(byte type, long producerId, int epoch, long number) {

@@ -2,34 +2,40 @@ package io.verdict.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
-import io.verdict.runtime.Disk.DiskFullException;
-import io.verdict.runtime.KeyValueStore;
+import io.verdict.runtime.Worker;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ShardStoreTest {
   private final Simulator simulator = new Simulator(1);
   private final SimulatedProcess process = simulator.startProcess("controller", 1);
-  private final AtomicBoolean isDiskFull = new AtomicBoolean(true);
+
+  /** A flush blocks its worker while the disk is full, so that worker's tasks wait here. */
+  private final List<Worker.Task> maintenanceTasks = new ArrayList<>();
 
   @Test
   void fullDiskRefusesEntriesAndServesReadsUntilSpaceReturns() {
     ShardStore store =
         new ShardStore(
-            0, process.getLoops().get(0), process, this::openStore, CoordinatorFixture.CONFIG);
+            0,
+            process.getLoops().get(0),
+            name ->
+                name.endsWith("maintenance") ? maintenanceTasks::add : process.createWorker(name),
+            shard ->
+                new BufferedStore(
+                    new SimulatedKeyValueStores(simulator.getRandom()).openStore(shard)),
+            CoordinatorFixture.CONFIG);
     KeyRecord record = new KeyRecord.Closed(1, 2);
     List<KeyRecord> readRecords = new ArrayList<>();
 
     runOnLoop(
         () -> {
-          for (int number = 0; number <= ShardStore.MAX_PENDING_WRITES; number++) {
+          for (int number = 0; number < 2 * ShardStore.FLUSH_ENTRY_COUNT; number++) {
             store.putPermanentKey("key-" + number, record);
           }
           store.readKey("key-0", readRecords::add);
@@ -37,22 +43,10 @@ class ShardStoreTest {
     assertThat(readRecords).containsExactly(record);
     assertThat(store.isBacklogged()).isTrue();
 
-    isDiskFull.set(false);
+    assertThat(maintenanceTasks).hasSize(1);
+    runOnLoop(() -> process.createWorker("flush").submit(maintenanceTasks.get(0)));
     runOnLoop(store::submitBatchIfIdle);
     assertThat(store.isBacklogged()).isFalse();
-  }
-
-  private KeyValueStore openStore(int shard) {
-    KeyValueStore tables = new SimulatedKeyValueStores(simulator.getRandom()).openStore(shard);
-    return new FullDiskBuffer(
-        Reflection.newProxy(
-            KeyValueStore.class,
-            (proxy, method, arguments) -> {
-              if (method.getName().equals("putEntries") && isDiskFull.get()) {
-                throw new DiskFullException("No space");
-              }
-              return method.invoke(tables, arguments);
-            }));
   }
 
   private void runOnLoop(Runnable task) {

@@ -102,7 +102,7 @@ public final class SimulatedKeyValueStores implements KeyValueStore.Factory {
     }
 
     @Override
-    public void putEntries(long tableId, List<Entry> entries) {
+    public void putEntries(long tableId, Iterable<Entry> entries) {
       SuspendableTask.awaitOperation(DiskOperation.STORE_WRITE);
       Table table = openTable(tableId);
       entries.forEach(entry -> table.unflushed.put(entry.key(), entry.value()));
