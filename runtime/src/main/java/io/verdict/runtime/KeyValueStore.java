@@ -45,6 +45,9 @@ public interface KeyValueStore {
   /** Hints that a table gets no more writes, so it may be optimized for reads in the background. */
   void sealTable(long tableId) throws IOException;
 
+  /** Hints that many lookups may follow. It does not wait for the disk. */
+  default void prefetchFilters() throws IOException {}
+
   void dropTable(long tableId) throws IOException;
 
   /** Makes all earlier writes durable. */

@@ -163,6 +163,11 @@ final class BufferedStore implements KeyValueStore {
     store.completeImport();
   }
 
+  @Override
+  public void prefetchFilters() throws IOException {
+    store.prefetchFilters();
+  }
+
   /** Takes effect after the next flush, whose file would make a sealed table compact again. */
   @Override
   public void sealTable(long tableId) {

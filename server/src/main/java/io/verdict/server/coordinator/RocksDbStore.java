@@ -32,6 +32,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -67,6 +68,7 @@ final class RocksDbStore implements KeyValueStore {
   private final Executor lookupThreads;
   private final RocksDbImporter importer;
   private final RocksDbImporter flushImporter;
+  private final FilterPrefetcher filterPrefetcher = new FilterPrefetcher();
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final NavigableMap<Long, ColumnFamilyHandle> tables = new ConcurrentSkipListMap<>();
 
@@ -265,6 +267,13 @@ final class RocksDbStore implements KeyValueStore {
       iterator.status();
     }
     return entries;
+  }
+
+  @Override
+  public void prefetchFilters() throws IOException {
+    List<LiveFileMetaData> files =
+        runLocked(handleLock.readLock(), () -> database.getLiveFilesMetaData());
+    lookupThreads.execute(() -> filterPrefetcher.readFilters(files));
   }
 
   @Override

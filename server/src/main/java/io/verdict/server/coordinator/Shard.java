@@ -215,6 +215,7 @@ final class Shard implements StateMachine {
   /** Announces the leader now, so that the resent requests travel while its first entry does. */
   @Override
   public void onElected() {
+    store.prefetchFilters();
     leadershipListener.accept(replica);
   }
 

@@ -113,6 +113,7 @@ final class ShardStore implements StateMachine.ExternalState {
           openStore =
               new OpenStore(tables, new StoreSchema(tables, config.getMinOpenEndedTableBytes()));
           savedCopyCursor = getSchema().getCopyCursor();
+          tables.prefetchFilters();
           measureStoredBytes();
         });
   }
@@ -170,6 +171,10 @@ final class ShardStore implements StateMachine.ExternalState {
     if (batch.getOperationCount() >= MAX_BATCH_OPERATIONS) {
       submitBatch();
     }
+  }
+
+  void prefetchFilters() {
+    worker.submit(() -> getTables().prefetchFilters());
   }
 
   void readKey(String key, Consumer<@Nullable KeyRecord> callback) {
@@ -367,6 +372,7 @@ final class ShardStore implements StateMachine.ExternalState {
           if (chunk.isLast()) {
             getTables().completeImport();
             getSchema().advanceCompleteIndex(chunk.completeIndex());
+            getTables().prefetchFilters();
           } else if (!chunk.entries().isEmpty()) {
             getTables().importEntries(chunk.tableId(), chunk.entries());
           }
