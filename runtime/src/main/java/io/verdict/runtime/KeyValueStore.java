@@ -1,6 +1,7 @@
 package io.verdict.runtime;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,28 @@ public interface KeyValueStore {
   /** Returns the number of entries that stay on the heap until a flush has written them. */
   default int getBufferedEntryCount() {
     return 0;
+  }
+
+  /** Returns null if the store does not consist of files that another one can open. */
+  default @Nullable StoreFiles getFiles() {
+    return null;
+  }
+
+  /** The files of a store. Paths that extend its directory's name are free for other uses. */
+  interface StoreFiles {
+    Path getDirectory();
+
+    /** Creates {@code directory} with a consistent copy of all flushed writes. */
+    void createCheckpoint(Path directory) throws IOException;
+
+    /** Throws {@link CorruptStoreException} if a checkpoint's file fails its checksums. */
+    void verifyFile(Path file) throws IOException;
+
+    /**
+     * Makes a checkpoint the contents of a store without unflushed writes. A crash may empty it.
+     * The former files end up beside {@code checkpointDirectory}.
+     */
+    void replaceFiles(Path checkpointDirectory) throws IOException;
   }
 
   /** A key and its value. Neither array is modified. */

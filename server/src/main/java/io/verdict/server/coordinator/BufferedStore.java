@@ -168,6 +168,11 @@ final class BufferedStore implements KeyValueStore {
     store.prefetchFilters();
   }
 
+  @Override
+  public @Nullable StoreFiles getFiles() {
+    return store.getFiles();
+  }
+
   /** Takes effect after the next flush, whose file would make a sealed table compact again. */
   @Override
   public void sealTable(long tableId) {

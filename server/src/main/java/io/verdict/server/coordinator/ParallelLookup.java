@@ -13,19 +13,13 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * Reads one batch of keys. A cached key takes about 2 µs, far less than waking a thread, so the
- * caller reads alone until the batch turns out to wait for the disk. Then further threads keep the
- * disk's queue filled.
+ * Reads one batch of keys. A cached key takes less than waking a thread, so the caller reads alone
+ * until the batch turns out to wait for the disk. Then further threads keep the disk's queue
+ * filled.
  */
 final class ParallelLookup {
-  /** The remaining wait for the disk that justifies one more thread. */
-  private static final long WAIT_NANOS_PER_THREAD = MICROSECONDS.toNanos(200);
-
-  /** The same for cached reads, whose threads compete for processors and for the cache's locks. */
-  private static final long WORK_NANOS_PER_THREAD = MICROSECONDS.toNanos(4_000);
-
-  /** A longer mean shows that reads wait for the disk. */
-  private static final long MAX_CACHED_READ_NANOS = MICROSECONDS.toNanos(30);
+  /** The remaining work that justifies one more thread. With less, wake-ups double the cost. */
+  private static final long NANOS_PER_THREAD = MICROSECONDS.toNanos(1_500);
 
   /** How long the caller reads alone in any case. */
   private static final long SERIAL_PHASE_NANOS = MICROSECONDS.toNanos(500);
@@ -60,15 +54,12 @@ final class ParallelLookup {
     for (int readCount = 1; lookup.readNextKey(); readCount++) {
       long elapsedNanos = ticker.read() - startNanos;
       int remainingCount = keys.size() - lookup.nextIndex.get();
-      long readNanos = elapsedNanos / readCount;
-      long nanosPerThread =
-          readNanos > MAX_CACHED_READ_NANOS ? WAIT_NANOS_PER_THREAD : WORK_NANOS_PER_THREAD;
       long helperCount =
           elapsedNanos < SERIAL_PHASE_NANOS
               ? 0
               : Math.min(
                   Math.min(MAX_HELPER_COUNT, remainingCount - 1),
-                  readNanos * remainingCount / nanosPerThread);
+                  elapsedNanos / readCount * remainingCount / NANOS_PER_THREAD);
       while (helperTasks.size() < helperCount) {
         helperTasks.add(CompletableFuture.runAsync(lookup::readRemainingKeys, helpers));
       }

@@ -26,6 +26,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -40,6 +41,7 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * adds a sorted file, so RocksDB's own write buffers and log stay empty, and it is meant to be used
  * through a {@link BufferedStore}.
  */
-final class RocksDbStore implements KeyValueStore {
+final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
   private static final Duration DISK_SPACE_POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -136,9 +138,13 @@ final class RocksDbStore implements KeyValueStore {
       Path parent = requireNonNull(directory.getParent());
       createDurableDirectory(parent);
       Files.createDirectories(directory);
-      try (FileChannel channel = FileChannel.open(parent)) {
-        channel.force(true);
-      }
+      syncDirectory(parent);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
     }
   }
 
@@ -310,6 +316,63 @@ final class RocksDbStore implements KeyValueStore {
   @Override
   public void flushWrites() throws IOException {
     runLocked(handleLock.readLock(), () -> true); // It fails if the store is closed.
+  }
+
+  @Override
+  public StoreFiles getFiles() {
+    return this;
+  }
+
+  @Override
+  public Path getDirectory() {
+    return directory;
+  }
+
+  @Override
+  public void createCheckpoint(Path checkpointDirectory) throws IOException {
+    runWrite(
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(checkpointDirectory.toString());
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void verifyFile(Path file) throws IOException {
+    if (file.toString().endsWith(".sst")) {
+      runLocked(
+          handleLock.readLock(),
+          () -> {
+            try (Options options = new Options(databaseOptions, tableOptions);
+                SstFileReader reader = new SstFileReader(options)) {
+              reader.open(file.toString());
+              reader.verifyChecksum();
+            }
+            return true;
+          });
+    }
+  }
+
+  @Override
+  public void replaceFiles(Path checkpointDirectory) throws IOException {
+    importer.discardFiles();
+    syncDirectory(checkpointDirectory);
+    // A store whose deletion was interrupted would be corrupt, so it is moved first.
+    Path replaced = checkpointDirectory.resolveSibling("replaced");
+    runLocked(
+        handleLock.writeLock(),
+        () -> {
+          closeDatabase();
+          tables.clear();
+          Files.move(directory, replaced);
+          Files.move(checkpointDirectory, directory);
+          syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
+          database = openDatabase();
+          closed = false;
+          return true;
+        });
   }
 
   /** Runs {@code operation}, and once more in a reopened database if space has returned. */

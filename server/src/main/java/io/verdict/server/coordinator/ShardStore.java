@@ -2,15 +2,16 @@ package io.verdict.server.coordinator;
 
 import static io.verdict.protocol.InvariantViolation.check;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
+import io.verdict.server.coordinator.StoreScanner.AppliedEntry;
 import io.verdict.server.raft.StateMachine;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class ShardStore implements StateMachine.ExternalState {
   /** About 11 MB of heap. Twice as many are buffered only if the disk is full or too slow. */
   static final int FLUSH_ENTRY_COUNT = 250_000;
 
+  /** A copy that pauses for longer needs a new checkpoint. */
+  private static final long COPY_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
   private final int shard;
   private final EventLoop loop;
   private final Worker worker;
@@ -54,16 +58,13 @@ final class ShardStore implements StateMachine.ExternalState {
   private volatile boolean isFlushingFullBuffer;
   private volatile long storedBytes;
   private volatile int measuredTableCount;
-  private volatile byte[] savedCopyCursor = {};
-
-  /** Confined to the maintenance worker. */
-  private @Nullable PrefetchedChunk prefetched;
 
   private int pendingQueryCount;
   private long appliedIndex;
   private long logTimeMillis;
   private long keyHorizonMillis;
   private long logBaseIndex;
+  private EventLoop.@Nullable Timer copyExpiryTimer;
 
   /** A read that runs on the worker. */
   @FunctionalInterface
@@ -77,9 +78,7 @@ final class ShardStore implements StateMachine.ExternalState {
     void writeRecords(StoreSchema schema) throws IOException;
   }
 
-  private record OpenStore(KeyValueStore tables, StoreSchema schema) {}
-
-  private record PrefetchedChunk(byte[] cursor, StateMachine.Chunk chunk) {}
+  private record OpenStore(KeyValueStore tables, StoreSchema schema, StoreCopier copier) {}
 
   private static final class Batch {
     final List<Write> writes = new ArrayList<>();
@@ -110,9 +109,8 @@ final class ShardStore implements StateMachine.ExternalState {
     worker.submit(
         () -> {
           KeyValueStore tables = stores.openStore(shard);
-          openStore =
-              new OpenStore(tables, new StoreSchema(tables, config.getMinOpenEndedTableBytes()));
-          savedCopyCursor = getSchema().getCopyCursor();
+          StoreSchema schema = new StoreSchema(tables, config.getMinOpenEndedTableBytes());
+          openStore = new OpenStore(tables, schema, new StoreCopier(tables, schema));
           tables.prefetchFilters();
           measureStoredBytes();
         });
@@ -120,6 +118,9 @@ final class ShardStore implements StateMachine.ExternalState {
 
   /** Declares that the writes of all entries up to {@code index} are queued. */
   void setApplied(long index, long logTimeMillis, long keyHorizonMillis) {
+    if (appliedIndex == 0 && index > 0) {
+      worker.submit(() -> getCopier().discardReceivedFiles());
+    }
     this.appliedIndex = index;
     this.logTimeMillis = logTimeMillis;
     this.keyHorizonMillis = keyHorizonMillis;
@@ -321,63 +322,69 @@ final class ShardStore implements StateMachine.ExternalState {
   @Override
   public void readChunk(byte[] cursor, int maxBytes, Consumer<StateMachine.Chunk> callback) {
     long index = appliedIndex;
-    submitBatch();
-    worker.submit(
-        () ->
-            maintenanceWorker.submit(
-                () -> {
-                  StateMachine.Chunk chunk =
-                      prefetched != null && Arrays.equals(prefetched.cursor(), cursor)
-                          ? prefetched.chunk()
-                          : StoreScanner.scanChunk(getTables(), index, cursor, maxBytes);
-                  loop.execute(() -> callback.accept(chunk));
-                  // The next scan overlaps this chunk's transfer.
-                  byte[] next = chunk.nextCursor();
-                  prefetched =
-                      next == null
-                          ? null
-                          : new PrefetchedChunk(
-                              next, StoreScanner.scanChunk(getTables(), index, next, maxBytes));
-                }));
+    FileRequest fileRequest = FileRequest.decodeCursor(cursor);
+    long randomId = fileRequest == null ? 0 : loop.getRandom().nextLong();
+    Worker.Task read =
+        () -> {
+          StateMachine.Chunk chunk = getCopier().readChunk(cursor, maxBytes, index, randomId);
+          loop.execute(
+              () -> {
+                postponeCopyExpiry();
+                callback.accept(chunk);
+              });
+          getCopier().prefetchRecords(chunk, maxBytes, index);
+        };
+    if (fileRequest instanceof FileRequest.ListFiles) {
+      flush(() -> maintenanceWorker.submit(read));
+    } else if (fileRequest != null && openStore != null) {
+      maintenanceWorker.submit(read);
+    } else {
+      submitBatch();
+      worker.submit(() -> maintenanceWorker.submit(read));
+    }
+  }
+
+  private void postponeCopyExpiry() {
+    if (copyExpiryTimer != null) {
+      copyExpiryTimer.cancel();
+    }
+    copyExpiryTimer =
+        loop.schedule(
+            COPY_IDLE_TIMEOUT_NANOS, () -> maintenanceWorker.submit(getCopier()::endReading));
   }
 
   @Override
-  public byte[] getResumeCursor(byte[] cursor, long snapshotIndex) {
-    return StoreScanner.getResumeCursor(
-        cursor.length > 0 ? cursor : savedCopyCursor,
-        snapshotIndex,
-        new StoreScanner.AppliedEntry(appliedIndex, logTimeMillis));
-  }
-
-  @Override
-  public void saveCursor(byte[] cursor) {
+  public void findResumeCursor(byte[] cursor, long snapshotIndex, Consumer<byte[]> callback) {
+    AppliedEntry applied = new AppliedEntry(appliedIndex, logTimeMillis);
     submitBatch(); // The copy omits the keys of the applied entries.
     worker.submit(
         () -> {
-          if (StoreScanner.countCopiedRanges(cursor)
-              != StoreScanner.countCopiedRanges(savedCopyCursor)) {
-            getSchema().saveCopyCursor(cursor);
-            savedCopyCursor = cursor;
-            measureStoredBytes();
-          }
+          byte[] resumed = getCopier().getResumeCursor(cursor, snapshotIndex, applied);
+          loop.execute(() -> callback.accept(resumed));
         });
+  }
+
+  @Override
+  public boolean needsSameSource(byte[] cursor) {
+    return FileRequest.decodeCursor(cursor) != null;
   }
 
   /** It runs on the worker that drops expired tables, which must not see a half-imported one. */
   @Override
-  public void writeChunk(byte[] data, Runnable onWritten) {
+  public void writeChunk(StateMachine.Chunk chunk, Consumer<byte @Nullable []> callback) {
+    AppliedEntry applied = new AppliedEntry(appliedIndex, logTimeMillis);
     worker.submit(
         () -> {
-          StoreScanner.ChunkData chunk = StoreScanner.CHUNK_CODEC.decode(data);
-          if (chunk.isLast()) {
-            getTables().completeImport();
-            getSchema().advanceCompleteIndex(chunk.completeIndex());
+          byte[] cursor = getCopier().writeChunk(chunk, applied);
+          if (cursor == null) {
             getTables().prefetchFilters();
-          } else if (!chunk.entries().isEmpty()) {
-            getTables().importEntries(chunk.tableId(), chunk.entries());
           }
-          loop.execute(onWritten);
+          loop.execute(() -> callback.accept(cursor));
         });
+  }
+
+  private StoreCopier getCopier() {
+    return requireNonNull(openStore).copier();
   }
 
   private void measureStoredBytes() throws IOException {

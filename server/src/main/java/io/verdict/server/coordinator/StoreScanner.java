@@ -19,11 +19,7 @@ final class StoreScanner {
   private static final List<byte[]> RANGE_STARTS = StoreSchema.listRangeStarts();
 
   /** Copied records. {@code completeIndex} is 0 in all but the last chunk. */
-  record ChunkData(long tableId, List<KeyValueStore.Entry> entries, long completeIndex) {
-    boolean isLast() {
-      return entries.isEmpty() && tableId == StoreSchema.PERMANENT_TABLE_ID;
-    }
-  }
+  record ChunkData(long tableId, List<KeyValueStore.Entry> entries, long completeIndex) {}
 
   /** The last entry that a replica has applied. A copy omits the keys that committed until then. */
   record AppliedEntry(long index, long logTimeMillis) {

@@ -32,7 +32,9 @@ public record ComponentConfigs(
     CoordinatorConfig coordinator = DEFAULT.coordinator();
     return new ComponentConfigs(
         DEFAULT.storage(),
-        DEFAULT.raft(),
+        DEFAULT
+            .raft()
+            .withCatchUpRate(settings.getLong(Setting.CATCH_UP_RATE_MIB, 1, 1 << 20) << 20),
         DEFAULT
             .controller()
             .withSettings(

@@ -144,9 +144,11 @@ final class LogExporter {
       Connection connection, FetchSnapshot request, Export source, IntConsumer onComplete) {
     Snapshot snapshot = source.snapshot();
     int sizeBytes = snapshot.data().length;
+    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
     Consumer<StateMachine.Chunk> sendChunk =
         chunk -> {
-          onComplete.accept(chunk.data().length);
+          // External state is the largest, and is read sequentially, so it gets twice the rate.
+          onComplete.accept(chunk.data().length / (externalState == null ? 1 : 2));
           if (!replica.isClosed()) {
             connection.send(
                 new SnapshotChunk(
@@ -164,7 +166,6 @@ final class LogExporter {
         };
     int maxBytes = host.getConfig().maxMessageBytes();
     int offset = request.exportId() == source.id() ? request.offset() : 0;
-    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
     if (offset < sizeBytes) {
       int endOffset = Math.min(sizeBytes, offset + maxBytes);
       boolean last = endOffset == sizeBytes && externalState == null;

@@ -23,4 +23,14 @@ public record RaftConfig(
     long catchUpBytesPerSecond) {
   public static final RaftConfig DEFAULT =
       new RaftConfig(SECONDS.toNanos(30), 1 << 20, 8 << 20, 16 << 20, 64 << 20, 64 << 20);
+
+  public RaftConfig withCatchUpRate(long bytesPerSecond) {
+    return new RaftConfig(
+        rebalanceDelayNanos,
+        maxMessageBytes,
+        maxFollowerInFlightBytes,
+        maxConnectionInFlightBytes,
+        maxUncommittedBytes,
+        bytesPerSecond);
+  }
 }

@@ -1,6 +1,7 @@
 package io.verdict.server.raft;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
@@ -22,13 +23,13 @@ final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final byte[] START_CURSOR = {};
 
-  /** The source reads the next chunk while this replica writes the previous one. */
-  private static final int MAX_PENDING_WRITE_COUNT = 2;
+  private static final long MAX_SOURCE_WAIT_NANOS = MINUTES.toNanos(2);
 
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
   private final int sourceId;
+  private final long startNanos;
   private final ByteArrayOutputStream snapshotData = new ByteArrayOutputStream();
   private byte[] cursor = START_CURSOR;
   private long exportId;
@@ -36,8 +37,6 @@ final class SnapshotDownload {
   private long retryNanos;
   private long progressNanos;
   private long nextRetainNanos;
-  private int pendingWriteCount;
-  private @Nullable SnapshotChunk latestChunk;
 
   /** Whether the next request, or the installation, waits for a write. */
   private boolean writing;
@@ -51,6 +50,7 @@ final class SnapshotDownload {
     this.replica = replica;
     this.log = replica.getReplicaLog();
     this.sourceId = sourceId;
+    startNanos = host.getNowNanos();
     if (previous != null) {
       previous.cancel();
       cursor = previous.cursor;
@@ -62,9 +62,14 @@ final class SnapshotDownload {
     return sourceId;
   }
 
+  /** A source that cannot be replaced is awaited for as long as its part of the copy took. */
   boolean isStalled() {
-    return !writing
-        && host.getNowNanos() - progressNanos >= host.getTiming().getDownloadStallNanos();
+    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
+    long timeoutNanos = host.getTiming().getDownloadStallNanos();
+    if (externalState != null && externalState.needsSameSource(cursor)) {
+      timeoutNanos += Math.min(progressNanos - startNanos, MAX_SOURCE_WAIT_NANOS);
+    }
+    return !writing && host.getNowNanos() - progressNanos >= timeoutNanos;
   }
 
   void cancel() {
@@ -116,42 +121,38 @@ final class SnapshotDownload {
       return;
     }
 
-    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
     if (chunk.exportId() != exportId) {
       exportId = chunk.exportId();
       snapshotData.reset();
-      cursor =
-          externalState != null && canResumeFrom(sourceId)
-              ? externalState.getResumeCursor(cursor, chunk.snapshotIndex())
-              : START_CURSOR;
     }
     writing = true;
-    if (snapshotData.size() < chunk.snapshotSizeBytes()) {
-      snapshotData.writeBytes(chunk.data());
-      continueAfter(chunk);
+    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
+    if (snapshotData.size() == chunk.snapshotSizeBytes()) {
+      requireNonNull(externalState)
+          .writeChunk(
+              new StateMachine.Chunk(chunk.data(), chunk.last() ? null : chunk.nextCursor()),
+              nextCursor -> continueAt(nextCursor, chunk));
       return;
     }
-    cursor = chunk.nextCursor();
-    latestChunk = chunk;
-    pendingWriteCount++;
-    requireNonNull(externalState).writeChunk(chunk.data(), this::onChunkWritten);
-    if (!chunk.last()) {
-      externalState.saveCursor(cursor);
-    }
-    continueAfter(chunk);
-  }
-
-  private void onChunkWritten() {
-    pendingWriteCount--;
-    if (writing && !cancelled) {
-      continueAfter(requireNonNull(latestChunk));
+    snapshotData.writeBytes(chunk.data());
+    if (snapshotData.size() < chunk.snapshotSizeBytes()) {
+      requestNextChunk();
+    } else if (externalState != null && canResumeFrom(sourceId)) {
+      externalState.findResumeCursor(
+          cursor, chunk.snapshotIndex(), nextCursor -> continueAt(nextCursor, chunk));
+    } else {
+      continueAt(chunk.last() ? null : START_CURSOR, chunk);
     }
   }
 
-  private void continueAfter(SnapshotChunk chunk) {
-    if (chunk.last() && pendingWriteCount == 0) {
+  private void continueAt(byte @Nullable [] nextCursor, SnapshotChunk chunk) {
+    if (cancelled) {
+      return;
+    }
+    if (nextCursor == null) {
       replica.flushExternalState(() -> installSnapshot(chunk));
-    } else if (!chunk.last() && pendingWriteCount < MAX_PENDING_WRITE_COUNT) {
+    } else {
+      cursor = nextCursor;
       requestNextChunk();
     }
   }

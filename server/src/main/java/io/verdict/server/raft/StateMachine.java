@@ -81,21 +81,19 @@ public interface StateMachine {
     void readChunk(byte[] cursor, int maxBytes, Consumer<Chunk> callback);
 
     /**
-     * Returns the cursor at which a copy that has reached {@code cursor} continues from any
-     * replica, to accompany the snapshot at {@code snapshotIndex}. An empty {@code cursor} stands
-     * for the saved one. The result is a start if the copy cannot continue.
+     * Reports the cursor at which a copy that has reached {@code cursor} continues from a new
+     * export, to accompany the snapshot at {@code snapshotIndex}. If {@code cursor} is empty, it
+     * may continue the copy of an earlier run.
      */
-    default byte[] getResumeCursor(byte[] cursor, long snapshotIndex) {
-      return new byte[0];
+    void findResumeCursor(byte[] cursor, long snapshotIndex, Consumer<byte[]> callback);
+
+    /** Returns whether a copy that has reached {@code cursor} would restart with another source. */
+    default boolean needsSameSource(byte[] cursor) {
+      return false;
     }
 
-    /** Merges another replica's chunk. Chunks complete in order. */
-    void writeChunk(byte[] data, Runnable onWritten);
-
-    /**
-     * Declares that the written chunks end at {@code cursor}, from which a later run may resume.
-     */
-    default void saveCursor(byte[] cursor) {}
+    /** Stores another replica's chunk, and reports the cursor to read next, or null at the end. */
+    void writeChunk(Chunk chunk, Consumer<byte @Nullable []> callback);
 
     /** Returns whether so many writes are waiting that a follower must refuse new entries. */
     default boolean isBacklogged() {

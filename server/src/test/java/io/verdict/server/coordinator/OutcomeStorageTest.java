@@ -217,7 +217,7 @@ class OutcomeStorageTest {
       StateMachine.Chunk chunk =
           source.waitForCallback(callback -> source.store.readChunk(cursor, 1_000, callback));
       target.<Boolean>waitForCallback(
-          callback -> target.store.writeChunk(chunk.data(), () -> callback.accept(true)));
+          callback -> target.store.writeChunk(chunk, unused -> callback.accept(true)));
       next = chunk.nextCursor();
     }
   }

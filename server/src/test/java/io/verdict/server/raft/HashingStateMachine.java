@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts and hashes its commands. In elected groups it also keeps the ordinal of each command in an
@@ -118,10 +119,15 @@ final class HashingStateMachine implements StateMachine, StateMachine.ExternalSt
   }
 
   @Override
-  public void writeChunk(byte[] data, Runnable onWritten) {
-    for (ByteBuffer buffer = ByteBuffer.wrap(data); buffer.hasRemaining(); ) {
+  public void findResumeCursor(byte[] cursor, long snapshotIndex, Consumer<byte[]> callback) {
+    loop.execute(() -> callback.accept(new byte[0]));
+  }
+
+  @Override
+  public void writeChunk(Chunk chunk, Consumer<byte @Nullable []> callback) {
+    for (ByteBuffer buffer = ByteBuffer.wrap(chunk.data()); buffer.hasRemaining(); ) {
       ordinals.add(buffer.getLong());
     }
-    loop.execute(onWritten);
+    loop.execute(() -> callback.accept(chunk.nextCursor()));
   }
 }
