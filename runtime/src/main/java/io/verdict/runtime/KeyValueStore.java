@@ -74,6 +74,9 @@ public interface KeyValueStore {
     /** Throws {@link CorruptStoreException} if a checkpoint's file fails its checksums. */
     void verifyFile(Path file) throws IOException;
 
+    /** Verifies the store's newest files, up to about {@code maxBytes}. */
+    void verifyNewestFiles(long maxBytes) throws IOException;
+
     /**
      * Makes a checkpoint the contents of a store without unflushed writes. A crash may empty it.
      * The former files end up beside {@code checkpointDirectory}.

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -30,7 +31,6 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
@@ -89,6 +89,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
       Path directory,
       DBOptions databaseOptions,
       ColumnFamilyOptions tableOptions,
+      ColumnFamilyOptions flushOptions,
       Executor lookupThreads)
       throws IOException {
     this.directory = directory;
@@ -100,12 +101,10 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
             directory.resolve("import"),
             new Options(databaseOptions, tableOptions),
             this::ingestFile);
-    // A flushed file is small, and is soon compacted.
     flushImporter =
         new RocksDbImporter(
             directory.resolve("flush"),
-            new Options(databaseOptions, tableOptions)
-                .setCompressionType(CompressionType.NO_COMPRESSION),
+            new Options(databaseOptions, flushOptions),
             (tableId, file) -> ingestFile(tableId, loadIntoPageCache(file)));
     createDurableDirectory(directory.toAbsolutePath());
     waitForDiskSpace(METADATA_SPACE_BYTES);
@@ -277,8 +276,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
 
   @Override
   public void prefetchFilters() throws IOException {
-    List<LiveFileMetaData> files =
-        runLocked(handleLock.readLock(), () -> database.getLiveFilesMetaData());
+    List<LiveFileMetaData> files = listLiveFiles();
     lookupThreads.execute(() -> filterPrefetcher.readFilters(files));
   }
 
@@ -353,6 +351,31 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
             return true;
           });
     }
+  }
+
+  @Override
+  public void verifyNewestFiles(long maxBytes) throws IOException {
+    List<LiveFileMetaData> files = new ArrayList<>(listLiveFiles());
+    files.sort(Comparator.comparing(LiveFileMetaData::fileName).reversed());
+    long byteCount = 0;
+    for (LiveFileMetaData file : files) {
+      byteCount += file.size();
+      if (byteCount > maxBytes) {
+        return;
+      }
+      Path path = Path.of(file.path(), file.fileName());
+      try {
+        verifyFile(path);
+      } catch (CorruptStoreException failure) {
+        if (Files.exists(path)) { // Otherwise a compaction has replaced it.
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private List<LiveFileMetaData> listLiveFiles() throws IOException {
+    return runLocked(handleLock.readLock(), () -> database.getLiveFilesMetaData());
   }
 
   @Override

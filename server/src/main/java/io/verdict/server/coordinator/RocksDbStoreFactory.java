@@ -2,10 +2,12 @@ package io.verdict.server.coordinator;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.verdict.runtime.KeyValueStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,6 +55,11 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   /** Compression saves a quarter. A table's newest files are spared, since they are soon merged. */
   private static final int COMPRESSED_PERCENT = 90;
 
+  /** A shard of the cache must have room for the filters of several flushed files. */
+  private static final long MIN_CACHE_SHARD_BYTES = 8L << 20;
+
+  private static final int MAX_CACHE_SHARD_BITS = 6;
+
   static {
     loadNativeLibrary();
   }
@@ -65,6 +72,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private final CompactionOptionsUniversal compaction;
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions tableOptions;
+  private final ColumnFamilyOptions flushOptions;
   private final ExecutorService lookupThreads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("key-lookup-%d").setDaemon(true).build());
@@ -74,7 +82,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   /** Keeps each shard's store in a subdirectory of {@code directory}. */
   public RocksDbStoreFactory(Path directory, long memoryBytes) {
     this.directory = directory;
-    cache = new LRUCache(memoryBytes, -1, false, 0.8);
+    int shardBits =
+        LongMath.log2(Math.max(1, memoryBytes / MIN_CACHE_SHARD_BYTES), RoundingMode.FLOOR);
+    cache = new LRUCache(memoryBytes, Math.min(shardBits, MAX_CACHE_SHARD_BITS), false, 0.8);
     // Records are never overwritten, so there is no space amplification to compact away.
     compaction =
         new CompactionOptionsUniversal()
@@ -101,16 +111,23 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             .setCompactionOptionsUniversal(compaction)
             .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
             .setTargetFileSizeBase(256L << 20)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setBlockCache(cache)
-                    .setFilterPolicy(filter)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true)
-                    .setMetadataBlockSize(FILTER_PARTITION_BYTES)
-                    .setCacheIndexAndFilterBlocks(true)
-                    .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                    .setPinTopLevelIndexAndFilter(true));
+            .setTableFormatConfig(createTableFormat().setPartitionFilters(true));
+    // A flushed file is small and short-lived. An unpartitioned filter has fewer cache misses.
+    flushOptions =
+        new ColumnFamilyOptions(tableOptions)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setTableFormatConfig(createTableFormat());
+  }
+
+  private BlockBasedTableConfig createTableFormat() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setFilterPolicy(filter)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setMetadataBlockSize(FILTER_PARTITION_BYTES)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true);
   }
 
   /** RocksDB deletes its extracted library only at a normal exit, so each crash would leak it. */
@@ -135,7 +152,11 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     }
     RocksDbStore store =
         new RocksDbStore(
-            directory.resolve("shard-" + shard), databaseOptions, tableOptions, lookupThreads);
+            directory.resolve("shard-" + shard),
+            databaseOptions,
+            tableOptions,
+            flushOptions,
+            lookupThreads);
     stores.add(store);
     return new BufferedStore(store);
   }
@@ -147,6 +168,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     stores.forEach(RocksDbStore::close);
     lookupThreads.shutdown();
     tableOptions.close();
+    flushOptions.close();
     databaseOptions.close();
     compaction.close();
     compression.close();

@@ -37,6 +37,9 @@ final class ShardStore implements StateMachine.ExternalState {
   /** A copy that pauses for longer needs a new checkpoint. */
   private static final long COPY_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
+  /** A follower reads nothing, so it would otherwise find a crash's damage only once it leads. */
+  private static final long STARTUP_VERIFICATION_BYTES = 64L << 20;
+
   private final int shard;
   private final EventLoop loop;
   private final Worker worker;
@@ -112,6 +115,10 @@ final class ShardStore implements StateMachine.ExternalState {
           StoreSchema schema = new StoreSchema(tables, config.getMinOpenEndedTableBytes());
           openStore = new OpenStore(tables, schema, new StoreCopier(tables, schema));
           tables.prefetchFilters();
+          KeyValueStore.StoreFiles files = tables.getFiles();
+          if (files != null) {
+            maintenanceWorker.submit(() -> files.verifyNewestFiles(STARTUP_VERIFICATION_BYTES));
+          }
           measureStoredBytes();
         });
   }

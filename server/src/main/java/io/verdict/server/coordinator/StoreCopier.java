@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class StoreCopier {
   private static final Logger LOG = LoggerFactory.getLogger(StoreCopier.class);
 
+  /** One chunk is in flight at a time, so the size of a chunk limits the rate. */
+  private static final int FILE_CHUNK_FACTOR = 2;
+
   private final KeyValueStore store;
   private final StoreSchema schema;
 
@@ -58,7 +61,7 @@ final class StoreCopier {
     FileRequest request = FileRequest.decodeCursor(cursor);
     if (request != null && fileSender != null) {
       try {
-        return fileSender.answerRequest(request, maxBytes, randomId);
+        return fileSender.answerRequest(request, FILE_CHUNK_FACTOR * maxBytes, randomId);
       } catch (DiskFullException full) {
         LOG.warn("Sending records instead of files: {}", full.getMessage());
       }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class StoreFileCopyTest {
   private static final int KEYS_PER_FILE = 10_000;
   private static final int FILE_COUNT = 5;
-  private static final int CHUNK_BYTES = 50_000;
+  private static final int CHUNK_BYTES = 25_000;
 
   private final Simulator simulator = new Simulator(1);
   @TempDir Path directory;
