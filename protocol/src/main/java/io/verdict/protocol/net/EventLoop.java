@@ -15,6 +15,14 @@ public interface EventLoop extends Clock, Executor {
   @Override
   void execute(Runnable task);
 
+  /**
+   * As {@link #execute}, but without waiting while a busy loop lets events accumulate. It is for
+   * the completion of a whole batch, such as an fsync, which a wait would merge with nothing.
+   */
+  default void executeUrgently(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Timer schedule(long delayNanos, Runnable task);
 

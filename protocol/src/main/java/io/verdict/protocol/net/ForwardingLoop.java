@@ -16,6 +16,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public void executeUrgently(Runnable task) {
+    loop.executeUrgently(task);
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, task);
   }

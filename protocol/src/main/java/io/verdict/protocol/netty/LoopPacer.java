@@ -35,9 +35,8 @@ final class LoopPacer {
   private double meanDelayNanos;
   private long intervalNanos;
 
-  LoopPacer(long maxIntervalNanos, long nowNanos) {
+  LoopPacer(long maxIntervalNanos) {
     this.maxIntervalNanos = maxIntervalNanos;
-    this.windowStartNanos = nowNanos;
   }
 
   /** Returns how long to wait after an iteration. A wait of 1 ns only samples the wake-up delay. */

@@ -61,13 +61,17 @@ public final class NettyLoop implements EventLoop {
   private int receivedMessageCount;
   private boolean stopRequested;
 
+  // Each side sets its flag before it reads the other's, so no wake-up is lost.
+  private volatile boolean isPacing;
+  private volatile boolean hasUrgentTask;
+
   /** Once set, no task or handler runs and nothing more is flushed. */
   private volatile boolean stopped;
 
-  NettyLoop(NettyNetwork network, int loopIndex, String threadName, long maxPacingNanos) {
+  NettyLoop(NettyNetwork network, int loopIndex, String threadName, LoopPacer pacer) {
     this.network = network;
     this.loopIndex = loopIndex;
-    this.pacer = new LoopPacer(maxPacingNanos, getMonotonicNanos());
+    this.pacer = pacer;
     this.thread = new FastThreadLocalThread(this::runLoop, threadName);
     this.thread.setDaemon(true);
     this.ioLoop =
@@ -111,6 +115,15 @@ public final class NettyLoop implements EventLoop {
       tasks.add(task);
       // A system call only if the loop is blocked waiting for I/O, not if it is running or pacing.
       ioLoop.wakeup();
+    }
+  }
+
+  @Override
+  public void executeUrgently(Runnable task) {
+    execute(task);
+    hasUrgentTask = true;
+    if (isPacing) {
+      LockSupport.unpark(thread);
     }
   }
 
@@ -255,21 +268,43 @@ public final class NettyLoop implements EventLoop {
     receivedMessageCount = 0;
     int ioEventCount = ioLoop.run(ActiveClock.TICK_INTERVAL_NANOS);
     runDueTimers();
-    int taskCount = runSubmittedTasks();
-    runAllTasks(beforeFlushTasks);
-    runAllTasks(flushTasks);
+    int taskCount = runTasksAndFlush();
 
     // Messages are counted too because pacing merges them into fewer I/O events.
     long endNanos = getMonotonicNanos();
     pacer.recordEvents(Math.max(ioEventCount, receivedMessageCount) + taskCount, endNanos);
     long waitNanos = pacer.getWaitNanos(endNanos - startNanos);
-    long parkedNanos = 0;
-    if (waitNanos > 0) {
-      LockSupport.parkNanos(waitNanos);
-      parkedNanos = getMonotonicNanos() - endNanos;
-      pacer.recordWakeUpDelay(parkedNanos - waitNanos);
-    }
-    Tracer.recordPacing(parkedNanos);
+    Tracer.recordPacing(waitNanos > 0 ? waitUntil(endNanos + waitNanos) - endNanos : 0);
+  }
+
+  /** Parks, outside epoll, and wakes only for urgent tasks. Returns the time at which it ends. */
+  private long waitUntil(long deadlineNanos) {
+    long nowNanos = getMonotonicNanos();
+    do {
+      isPacing = true;
+      if (!hasUrgentTask) {
+        LockSupport.parkNanos(Math.max(1, deadlineNanos - nowNanos));
+      }
+      isPacing = false;
+      nowNanos = getMonotonicNanos();
+      if (nowNanos >= deadlineNanos) {
+        pacer.recordWakeUpDelay(nowNanos - deadlineNanos);
+      } else if (hasUrgentTask) {
+        Tracer.recordPacing(0);
+        pacer.recordEvents(runTasksAndFlush(), nowNanos);
+        nowNanos = getMonotonicNanos();
+      }
+    } while (nowNanos < deadlineNanos);
+    return nowNanos;
+  }
+
+  /** Returns the number of submitted tasks that ran. */
+  private int runTasksAndFlush() {
+    hasUrgentTask = false;
+    int taskCount = runSubmittedTasks();
+    runAllTasks(beforeFlushTasks);
+    runAllTasks(flushTasks);
+    return taskCount;
   }
 
   private void runDueTimers() {

@@ -109,7 +109,11 @@ public final class NettyNetwork implements Network {
     handshakeExecutor.allowCoreThreadTimeOut(true);
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       loops.add(
-          new NettyLoop(this, loopIndex, name + "-loop-" + loopIndex, maxPacingInterval.toNanos()));
+          new NettyLoop(
+              this,
+              loopIndex,
+              name + "-loop-" + loopIndex,
+              new LoopPacer(maxPacingInterval.toNanos())));
     }
     loops.forEach(NettyLoop::start);
   }

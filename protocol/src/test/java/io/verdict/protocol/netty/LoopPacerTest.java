@@ -9,7 +9,7 @@ class LoopPacerTest {
   private static final long IDLE_DELAY_NANOS = 80_000;
   private static final long CONTENDED_DELAY_NANOS = 3_000_000;
 
-  private final LoopPacer pacer = new LoopPacer(MAX_INTERVAL_NANOS, 0);
+  private final LoopPacer pacer = new LoopPacer(MAX_INTERVAL_NANOS);
   private long nowNanos;
 
   @Test

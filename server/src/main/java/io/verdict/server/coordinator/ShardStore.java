@@ -279,7 +279,7 @@ final class ShardStore implements StateMachine.ExternalState {
         && getTables().getTableIds().size() < measuredTableCount) {
       measureStoredBytes();
     }
-    loop.execute(() -> completeBatch(submitted, keyRecords, queryCallbacks));
+    loop.executeUrgently(() -> completeBatch(submitted, keyRecords, queryCallbacks));
   }
 
   private void flushIfBufferIsFull() {

@@ -127,11 +127,13 @@ public final class ServerProcess {
 
   /**
    * Nodes that share a machine, as a loopback address shows, free processors for each other by long
-   * waits. On its own machine a node only adds latency by them; see journal/event-loop-pacing.md.
+   * waits. On its own machine a node trades latency for its own CPU time, which counts for less on
+   * the few controllers; see journal/event-loop-pacing.md.
    */
   private static Duration getMaxPacingInterval(NodeConfig config) throws IOException {
     boolean sharesMachine = InetAddress.getByName(config.listener().host()).isLoopbackAddress();
-    return Duration.ofMillis(sharesMachine ? 30 : 1);
+    int ownMachineMillis = config.roles().contains(Role.CONTROLLER) ? 1 : 2;
+    return Duration.ofMillis(sharesMachine ? 30 : ownMachineMillis);
   }
 
   private static long getDescriptorLimit() {

@@ -55,7 +55,7 @@ final class LoopLogStore implements LogStore {
     this.checkpointer = checkpointer;
     this.config = config;
     this.budget = new CacheBudget(cacheBytes, loop);
-    this.walListener = position -> loop.execute(() -> onSynced(position));
+    this.walListener = position -> loop.executeUrgently(() -> onSynced(position));
   }
 
   StoredLog addLog(GroupState state) {
