@@ -70,8 +70,12 @@ final class FaultInjector {
   void runStep() {
     if (isSequential) {
       Duration duration = context.drawDuration(12_000, 25_000);
-      injectFault(context.drawElement(kinds), drawNode(), duration);
+      FaultKind kind = context.drawElement(kinds);
+      injectFault(kind, drawNode(), duration);
       runFor(duration);
+      if (kind == FaultKind.PRODUCER_PAUSE || kind == FaultKind.PRODUCER_ISOLATION) {
+        runFor(Duration.ofSeconds(3)); // It may be the only producer.
+      }
     } else if (context.drawEvent(maxIntervalMillis < 2_000 ? 0.03 : 0.1)) {
       endAllFaults();
       runFor(context.drawDuration(1_000, 6_000));
