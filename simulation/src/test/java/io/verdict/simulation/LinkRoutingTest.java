@@ -61,6 +61,18 @@ class LinkRoutingTest {
   }
 
   @Test
+  void requestsOnASharedConnectionDoNotHideItsFailedDirection() {
+    Scenario scenario = Scenario.startCluster(3, 3, 3);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    scenario.network.blockLink("node3", "node4");
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(scenario.cluster.nodes.get(3).getLoops())
+        .allMatch(loop -> loop.context().cluster().getRelayedNodeIds().contains(4));
+  }
+
+  @Test
   void failedRelayIsReplaced() {
     Scenario scenario = Scenario.startCluster(5, 3, 3);
     CommitLoad load = new CommitLoad(scenario);

@@ -4,6 +4,7 @@ import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.ControllerMessage.Pong;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.PositionReport;
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
@@ -145,6 +146,16 @@ final class NetworkPath {
     }
   }
 
+  /**
+   * A node sends positions, and Raft requests on a shared connection, while it receives nothing.
+   */
+  private static boolean isUnsolicited(Message message) {
+    return message instanceof PositionReport
+        || (message instanceof RaftMessage
+            && !(message instanceof RaftMessage.AppendResponse)
+            && !(message instanceof RaftMessage.HeartbeatResponse));
+  }
+
   private void recordResponse() {
     responseNanos = clock.getActiveNanos();
     responsiveSinceNanos = Math.min(responsiveSinceNanos, responseNanos);
@@ -178,8 +189,7 @@ final class NetworkPath {
 
     @Override
     public void onMessage(Connection source, Message message) {
-      // Every node sends its position unasked, also while it receives nothing.
-      hasReceivedMessage |= !(message instanceof PositionReport);
+      hasReceivedMessage |= !isUnsolicited(message);
       if (message instanceof TunnelMessage tunnelMessage) {
         tunnels.handleMessage(source, tunnelMessage);
         return;
