@@ -8,6 +8,10 @@ import java.util.List;
 
 /** Converts the state log's decisions to outcomes. */
 final class Decisions {
+  /** The only cause for which a partition reports TIMED_OUT before the transaction's deadline. */
+  static final String BLOCKING_TIMEOUT_DETAIL =
+      "The transaction held back other producers' records beyond the brokers' transaction.blocking.timeout.ms. Readers cannot pass a transaction once its producer has ended a later one in the same partition, so use a separate producer for long transactions";
+
   static final String EXPIRED_DETAIL =
       "The key is older than the retention horizon, or its handle is older than the resolve window, and no commit of it is stored; it may have been committed (EXPIRED)";
   static final String LOST_DETAIL =
@@ -32,7 +36,7 @@ final class Decisions {
       case REQUESTED -> "The application aborted the transaction";
       case RESOLVED -> "The handle was resolved before a commit request arrived";
       case TIMED_OUT ->
-          "The transaction's timeout elapsed, or it held back other producers' records for too long";
+          "The transaction's timeout elapsed, or the brokers' transaction.blocking.timeout.ms did";
       case PRODUCER_LOST -> "A partition leader lost contact with the producer";
       case FENCED -> "The producer's epoch was closed";
       case WRITE_FAILED -> "A write failed";

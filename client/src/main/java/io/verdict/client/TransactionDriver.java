@@ -480,6 +480,15 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     TransactionProgress.AbortCause cause = transaction.progress.abortCause;
     if (cause != null && decision.isAbortedFor(cause.outcome().reason())) {
       outcome = cause.outcome();
+    } else if (decision.isAbortedFor(AbortReason.TIMED_OUT)
+        && !transaction.progress.abortSent
+        && loop.getMonotonicNanos() < transaction.deadlineNanos) {
+      outcome =
+          new Aborted(
+              transaction.getHandle(),
+              AbortReason.TIMED_OUT,
+              null,
+              Decisions.BLOCKING_TIMEOUT_DETAIL);
     }
     transaction.setOutcome(outcome);
     finishTransaction(transaction);

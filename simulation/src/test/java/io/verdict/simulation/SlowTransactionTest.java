@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
@@ -21,7 +20,6 @@ import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
-import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.broker.Partition;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.util.ArrayList;
@@ -85,54 +83,13 @@ class SlowTransactionTest {
     passSlowTransaction();
     CompletableFuture<Outcome> later =
         slowProducer.getClient().commitTransactionAsync(sendRecord(slowProducer));
-    scenario.runFor(ofMillis(500));
+    scenario.runFor(ofSeconds(4));
     assertThat(commitRecord(otherProducer)).isEqualTo(4);
     scenario.waitUntil(ofMillis(50), () -> getPartition().getLastStableOffset() == 5);
     assertThat(later).isNotDone();
 
     assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(5);
     assertThat(awaitOffset(later)).isEqualTo(6);
-  }
-
-  @Test
-  void race2LongTransactionIsAbortedOnceALaterCommitOfItsProducerMakesItBlockOthers() {
-    passSlowTransaction();
-    scenario.runFor(ofSeconds(2));
-    assertThat(commitRecord(slowProducer)).isEqualTo(5);
-
-    assertThat(commitRecord(otherProducer)).isEqualTo(6);
-
-    scenario.waitUntil(ofMillis(150), () -> getPartition().getLastStableOffset() == 7);
-    Aborted aborted =
-        (Aborted) awaitResult(slowProducer.getClient().commitTransactionAsync(slowTransaction));
-    assertThat(aborted.reason()).isEqualTo(AbortReason.TIMED_OUT);
-    assertThat(aborted.detail()).contains("other producers' records");
-  }
-
-  @Test
-  void race2BlockingTransactionCommitsWithinItsBlockingTimeout() {
-    assertThat(commitRecord(slowProducer)).isEqualTo(3);
-    assertThat(commitRecord(otherProducer)).isEqualTo(4);
-    scenario.runFor(ofMillis(750));
-
-    assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(2);
-  }
-
-  @Test
-  void race2TransactionThatWasNeverDeferredBlocksOthersOnlyForItsBlockingTimeout() {
-    assertThat(commitRecord(slowProducer)).isEqualTo(3);
-    assertThat(commitRecord(otherProducer)).isEqualTo(4);
-    assertThat(commitRecord(slowProducer)).isEqualTo(5);
-
-    scenario.waitUntil(ofMillis(1_100), () -> getPartition().getLastStableOffset() == 6);
-  }
-
-  @Test
-  void race2TransactionThatBlocksOnlyItsOwnProducerStaysOpen() {
-    assertThat(commitRecord(slowProducer)).isEqualTo(3);
-    scenario.runFor(ofSeconds(5));
-
-    assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.verdict.protocol.timing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 /** The timeouts of the transactions in a partition. */
 public record TransactionTiming(Timing timing) {
   /** Returns how often a partition leader checks the timers of an open transaction. */
@@ -86,6 +88,11 @@ public record TransactionTiming(Timing timing) {
   /** Returns how long a transaction may block readers after its deferral has been revoked. */
   public long getMinBlockingTimeoutNanos() {
     return timing.getProcessPauseNanos();
+  }
+
+  /** Returns the longest wait of a commit for a deferred transaction of its own producer. */
+  public long getCommitHoldTimeoutNanos(int remainingTimeoutMillis) {
+    return Math.min(MILLISECONDS.toNanos(remainingTimeoutMillis), PromiseLimits.COMMIT_NANOS) / 2;
   }
 
   /** Returns how long a write waits for a deferred transaction to end, which spans a failover. */

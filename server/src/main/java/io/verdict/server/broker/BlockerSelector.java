@@ -43,7 +43,8 @@ final class BlockerSelector {
     for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
       PartitionTransaction first = transactions.get(0);
       if (!areEligible(transactions)
-          || !areMovable(transactions, leader.getSequenceState(first.id.producerId()))
+          || !transactions.stream().allMatch(this::mayDefer)
+          || !holdAllLaterWrites(transactions, leader.getSequenceState(first.id.producerId()))
           || !context.deferrals().acquireDeferrals(transactions.size())) {
         break;
       }
@@ -59,10 +60,14 @@ final class BlockerSelector {
     }
     List<PartitionTransaction> selected = new ArrayList<>(0);
     for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
-      long producerId = transactions.get(0).id.producerId();
+      PartitionTransaction first = transactions.get(0);
+      long producerId = first.id.producerId();
       // A pending write prevents a deferral only until it is applied.
-      if (areEligible(transactions)
-          && !areMovable(transactions, state.sequences.getState(producerId))) {
+      boolean precedesEndedWrite =
+          !holdAllLaterWrites(transactions, state.sequences.getState(producerId));
+      // A leader change alone must not abort a transaction that its application holds open.
+      boolean isInheritedAttempt = !mayDefer(first) && first.isCommitAttempt();
+      if (areEligible(transactions) && (precedesEndedWrite || isInheritedAttempt)) {
         long blockedOffset = committedBatches.getLastOffsetOfOthers(producerId);
         long maxPlacementNanos = getMaxPlacementNanos();
         transactions.stream()
@@ -122,23 +127,19 @@ final class BlockerSelector {
   }
 
   /**
-   * Returns whether this leader may defer a producer's transactions, and they hold all its writes
-   * from the first one's on.
-   *
-   * <p>A deposed leader serves a transaction as soon as it learns of the commit, and would not know
-   * of its successor's deferral. So a successor needs the permission of the leader that assigned
-   * the offsets.
+   * A deposed leader serves a transaction as soon as it learns of the commit, and would not know of
+   * its successor's deferral. So a successor needs the permission of the leader that assigned the
+   * offsets.
    */
-  private boolean areMovable(
+  private boolean mayDefer(PartitionTransaction transaction) {
+    return transaction.placementEpoch == leader.getLeaderEpoch()
+        || transaction.isDeferrableBySuccessors;
+  }
+
+  /** Returns whether a producer's transactions hold all its writes from the first one's on. */
+  private static boolean holdAllLaterWrites(
       List<PartitionTransaction> transactions, @Nullable SequenceState sequences) {
-    long batchCount = 0;
-    for (PartitionTransaction transaction : transactions) {
-      if (transaction.placementEpoch != leader.getLeaderEpoch()
-          && !transaction.isDeferrableBySuccessors) {
-        return false;
-      }
-      batchCount += transaction.getBatchCount();
-    }
+    long batchCount = transactions.stream().mapToLong(PartitionTransaction::getBatchCount).sum();
     PartitionTransaction first = transactions.get(0);
     return sequences != null
         && sequences.epoch() == first.id.epoch()

@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.server.runtime.DeferralEvent;
 import java.util.HashMap;
@@ -24,6 +25,9 @@ final class BlockingTimeouts {
 
   /** Starts, continues or enforces the timeouts of {@code blockers}, and cancels all others. */
   void checkBlockers(List<PartitionTransaction> blockers) {
+    if (context.config().blockingTimeout().equals(BrokerConfig.NO_BLOCKING_TIMEOUT)) {
+      return;
+    }
     long nowNanos = context.loop().getMonotonicNanos();
     Map<PartitionTransaction, Long> previous = deadlineNanosByBlocker;
     deadlineNanosByBlocker = new HashMap<>();
@@ -48,9 +52,13 @@ final class BlockingTimeouts {
    * may have been waiting for the later transaction before it commits this one.
    */
   private long computeTimeoutNanos(PartitionTransaction blocker) {
+    TransactionTiming timing = context.getTiming();
+    long timeoutNanos = context.config().blockingTimeout().toNanos();
+    if (blocker.isCommitAttempt()) {
+      // It waits for a failover at most, and its call retries it.
+      timeoutNanos = Math.min(timeoutNanos, timing.getHoldTimeoutNanos());
+    }
     long deferredNanos = blocker.placementNanos - blocker.openNanos;
-    return Math.max(
-        context.config().blockingTimeout().toNanos() - deferredNanos,
-        context.getTiming().getMinBlockingTimeoutNanos());
+    return Math.max(timeoutNanos - deferredNanos, timing.getMinBlockingTimeoutNanos());
   }
 }

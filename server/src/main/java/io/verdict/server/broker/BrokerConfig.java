@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param deferralDelayPercent scales the age at which a blocker is deferred; or {@link
  *     #NO_DEFERRAL}
  * @param blockingTimeout how long a blocker that cannot be deferred may hold back other producers'
- *     records
+ *     records; or {@link #NO_BLOCKING_TIMEOUT}
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
  *     state of fenced epochs is dropped
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
@@ -37,10 +37,13 @@ public record BrokerConfig(
 
   public static final int NO_DEFERRAL = -1;
 
+  /** Longer than any transaction. */
+  public static final Duration NO_BLOCKING_TIMEOUT = Duration.ofDays(365);
+
   public static final BrokerConfig DEFAULT =
       new BrokerConfig(
           100,
-          Duration.ofSeconds(1),
+          Duration.ofSeconds(10),
           Duration.ofMinutes(5),
           Duration.ofDays(1),
           Duration.ofSeconds(5),

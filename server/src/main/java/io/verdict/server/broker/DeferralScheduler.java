@@ -106,6 +106,10 @@ final class DeferralScheduler {
     return hasRoom;
   }
 
+  boolean isMemoryHalfUsed() {
+    return heldBytes >= maxHeldBytes / 2;
+  }
+
   void releaseMemory(HeldRequest request) {
     heldBytes -= request.getSizeBytes();
   }

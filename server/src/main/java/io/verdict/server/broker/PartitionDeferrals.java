@@ -1,7 +1,10 @@
 package io.verdict.server.broker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.Deferral.Phase;
 import io.verdict.server.runtime.DeferralEvent;
@@ -304,9 +307,8 @@ final class PartitionDeferrals {
       suspendProposals(nowNanos);
       deferral.isRevoked = true;
     }
-    if (!deferral.laterWrites.isEmpty()
-        && nowNanos - deferral.startNanos > scheduler.getTiming().getHoldTimeoutNanos()) {
-      // No failover lasts this long, so the application may be waiting for the later transaction.
+    HeldRequest laterWrite = deferral.laterWrites.peekFirst();
+    if (laterWrite != null && nowNanos > computeHoldEndNanos(deferral, laterWrite)) {
       deferral.isRevoked = true;
     }
     if (deferral.hasTransaction(transaction -> transaction.isCommitKnown)) {
@@ -316,6 +318,26 @@ final class PartitionDeferrals {
       scheduler.recordEvent(DeferralEvent.REVOKED);
       deferral.phase = Phase.MOVING;
     }
+  }
+
+  /**
+   * Returns until when a producer's later write waits for its deferred transactions. The wait spans
+   * a failover, but must end, because the application may end those only after the later one. A
+   * commit waits for longer, since readers can never pass them once it has succeeded.
+   */
+  private long computeHoldEndNanos(Deferral deferral, HeldRequest laterWrite) {
+    TransactionTiming timing = scheduler.getTiming();
+    long minEndNanos = deferral.startNanos + timing.getHoldTimeoutNanos();
+    WriteRequest write = requireNonNull(laterWrite.write());
+    // The other producers' writes need memory too while they wait for evidence.
+    if (!write.carriesCommit() || scheduler.isMemoryHalfUsed()) {
+      return minEndNanos;
+    }
+    return Math.max(
+        minEndNanos,
+        Math.min(
+            laterWrite.startNanos() + timing.getCommitHoldTimeoutNanos(write.timeoutMillis()),
+            deferral.startNanos + context.config().blockingTimeout().toNanos()));
   }
 
   /** Each proposal without evidence holds the writes for a timeout. */

@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,9 @@ final class PartitionTransaction {
 
   /** Whether it has committed. Its status stays OPEN while its offsets may still change. */
   boolean isCommitKnown;
+
+  /** Whether this replica has voted for its commit, so that no application holds it open. */
+  boolean hasVoted;
 
   /** The leader epoch in which the first batch got its offsets, or -1 if that is unknown. */
   long placementEpoch = -1;
@@ -130,6 +134,12 @@ final class PartitionTransaction {
       placedCount++;
     }
     baseOffsets[batchCount++] = baseOffset;
+  }
+
+  /** Returns whether it is committing and ends with that call, as attempts of commitRecords do. */
+  boolean isCommitAttempt() {
+    return hasVoted
+        && TimeUnit.MILLISECONDS.toNanos(loggedTimeoutMillis) < PromiseLimits.COMMIT_NANOS;
   }
 
   boolean hasKnownTimeout() {

@@ -118,7 +118,11 @@ final class VoteSender implements ClusterView.Listener {
     if (sentVotes.size() == MAX_RETAINED_VOTES) {
       sentVotes.removeFirst();
     }
-    sentVotes.add(new SentVote(groupId, findTransaction(groupId, vote), vote, tickCount));
+    PartitionTransaction transaction = findTransaction(groupId, vote);
+    if (transaction != null) {
+      transaction.hasVoted = true;
+    }
+    sentVotes.add(new SentVote(groupId, transaction, vote, tickCount));
   }
 
   private void sendVote(WriteVote vote) {

@@ -196,7 +196,8 @@ public final class WriteHandler {
             write.lowestPendingSequence(),
             write.timeoutMillis(),
             batch,
-            callback);
+            callback,
+            connection instanceof VoteSender.VotingConnection);
     if (RecordBatches.isTransactional(batch)
         || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);

@@ -9,6 +9,7 @@ import io.verdict.protocol.transaction.TransactionId;
  * @param transactionId for a write outside a transaction, only an epoch and, as the producer id,
  *     the key of a {@link SequenceOwner}
  * @param lowestPendingSequence the producer retries no write below this sequence
+ * @param carriesCommit whether its acknowledgement is a vote for the commit
  */
 record WriteRequest(
     WriteKind kind,
@@ -17,7 +18,26 @@ record WriteRequest(
     long lowestPendingSequence,
     int timeoutMillis,
     byte[] batch,
-    WriteCallback callback) {
+    WriteCallback callback,
+    boolean carriesCommit) {
+  WriteRequest(
+      WriteKind kind,
+      TransactionId transactionId,
+      long sequence,
+      long lowestPendingSequence,
+      int timeoutMillis,
+      byte[] batch,
+      WriteCallback callback) {
+    this(
+        kind,
+        transactionId,
+        sequence,
+        lowestPendingSequence,
+        timeoutMillis,
+        batch,
+        callback,
+        /* carriesCommit= */ false);
+  }
 
   long getProducerId() {
     return transactionId.producerId();

@@ -55,10 +55,14 @@ public record ComponentConfigs(
             .withSettings(
                 settings.getInteger(
                     Setting.TRANSACTION_DEFERRAL_DELAY_PERCENT, BrokerConfig.NO_DEFERRAL, 100_000),
-                Duration.ofMillis(
-                    settings.getInteger(
-                        Setting.TRANSACTION_BLOCKING_TIMEOUT_MS, 100, Integer.MAX_VALUE)),
+                getBlockingTimeout(settings),
                 settings.getInteger(Setting.GATEWAY_RELAY_MIN_BROKERS, 1, Integer.MAX_VALUE)));
+  }
+
+  private static Duration getBlockingTimeout(Settings settings) {
+    int millis =
+        settings.getInteger(Setting.TRANSACTION_BLOCKING_TIMEOUT_MS, -1, Integer.MAX_VALUE);
+    return millis < 0 ? BrokerConfig.NO_BLOCKING_TIMEOUT : Duration.ofMillis(millis);
   }
 
   private static Duration getKeyDuration(Settings settings, Setting setting) {

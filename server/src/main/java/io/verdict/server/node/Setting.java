@@ -77,8 +77,8 @@ public enum Setting {
       "100",
       "Scales the age at which a slow native transaction [lets readers pass](architecture.md#slow-transactions). -1 turns that off."),
   TRANSACTION_BLOCKING_TIMEOUT_MS(
-      "1000",
-      "How long a native transaction that readers [cannot pass](guarantees.md#6-no-hanging-transaction) may hold back other producers' records before it is aborted."),
+      "10000",
+      "How long a native transaction that readers [cannot pass](guarantees.md#6-no-hanging-transaction) may hold back other producers' records before it is aborted. -1 aborts none."),
   GATEWAY_RELAY_MIN_BROKERS(
       "129",
       "The number of brokers from which gateways [merge writes through relays](architecture.md#large-clusters). That saves packets, and adds a hop."),
