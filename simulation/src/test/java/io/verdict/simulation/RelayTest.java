@@ -12,10 +12,12 @@ import io.verdict.protocol.message.GatewayMessage.RelayRequest;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.Message;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.testkit.history.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,23 @@ class RelayTest {
   void aPausedRelayIsBypassed() {
     findRelay().getProcess().pauseFor(ofSeconds(10));
     assertThat(commitTransaction(flushRecord())).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void manyProducersCommitInBothDirectionsWhileABrokerDies() {
+    List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(20).toList();
+    List<CheckoutAttempt> attempts = new ArrayList<>();
+    for (int round = 0; round < 10; round++) {
+      for (SimulatedProducer each : producers) {
+        attempts.add(scenario.startCheckout(each, Event.Api.COMMIT_RECORDS, Event.Intent.COMMIT));
+      }
+      scenario.runFor(ofMillis(5));
+    }
+    findRelay().killProcess();
+    scenario.waitUntil(ofSeconds(3), () -> attempts.stream().noneMatch(CheckoutAttempt::isPending));
+    assertThat(attempts)
+        .extracting(CheckoutAttempt::getProducerResult)
+        .containsOnly(Event.Result.COMMITTED);
   }
 
   private SimulatedNode findRelay() {

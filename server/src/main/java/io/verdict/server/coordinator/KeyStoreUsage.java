@@ -8,7 +8,7 @@ package io.verdict.server.coordinator;
 public record KeyStoreUsage(long storedBytes, double bytesPerDay, double remainingGrowthBytes) {
   public static final KeyStoreUsage NONE = new KeyStoreUsage(0, 0, 0);
 
-  /** Measured; see journal/key-store.md. Compactions make the files' own growth too uneven. */
+  /** The size before compression. Compactions make the files' own growth too uneven to use. */
   private static final int BYTES_PER_KEY = 46;
 
   static KeyStoreUsage estimateUsage(

@@ -95,14 +95,7 @@ public final class Gateway implements ClusterView.Listener {
     cluster.addListener(gateway);
     long intervalNanos = new ClientTiming(cluster.getTiming()).getEvidencePollNanos();
     context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
-    RemoteClients remoteClients = new RemoteClients(dispatcher);
-    remoteClients.registerHandlers();
-    dispatcher.register(
-        ClientClosed.class,
-        (source, closed) -> {
-          remoteClients.removeClient(source, closed);
-          gateway.router.relayClose(source, closed);
-        });
+    new RemoteClients(dispatcher, gateway.router).registerHandlers();
   }
 
   @Override

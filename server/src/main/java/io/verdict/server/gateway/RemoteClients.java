@@ -15,15 +15,18 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** Presents the requests that gateways forward to one event loop as those of its own clients. */
 final class RemoteClients {
   private final MessageDispatcher dispatcher;
+  private final RequestRouter router;
   private final Map<Connection, Long2ObjectHashMap<RemoteClient>> clientsByGateway =
       new HashMap<>();
 
-  RemoteClients(MessageDispatcher dispatcher) {
+  RemoteClients(MessageDispatcher dispatcher, RequestRouter router) {
+    this.router = router;
     this.dispatcher = dispatcher;
   }
 
   void registerHandlers() {
     dispatcher.register(ClientRequest.class, this::dispatchRequest);
+    dispatcher.register(ClientClosed.class, this::removeClient);
     dispatcher.register(ProbeLeader.class, Connection::send);
     dispatcher.addCloseListener((connection, reason) -> removeGateway(connection));
   }
@@ -39,6 +42,7 @@ final class RemoteClients {
                 request.client().clientId(),
                 (long unused) -> new RemoteClient(gateway, request.client()));
     client.recordRequest();
+    router.recordRequest(gateway);
     Message message = RemoteClient.decodeRequest(request.message());
     if (message == null) {
       client.send(new ProtocolError("The message is malformed, or cannot be forwarded"));
@@ -47,7 +51,8 @@ final class RemoteClients {
     }
   }
 
-  void removeClient(Connection gateway, ClientClosed closed) {
+  private void removeClient(Connection gateway, ClientClosed closed) {
+    router.relayClose(gateway, closed);
     Long2ObjectHashMap<RemoteClient> clients = clientsByGateway.get(gateway);
     RemoteClient client = clients == null ? null : clients.remove(closed.clientId());
     if (client != null) {

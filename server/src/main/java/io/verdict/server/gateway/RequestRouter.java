@@ -13,6 +13,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Peer;
 import io.verdict.server.runtime.LoopContext;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +45,15 @@ final class RequestRouter implements ClusterView.Listener {
   /** The return path of each producer for which this loop relays. */
   private final Long2ObjectHashMap<Connection> gatewaysByClientId = new Long2ObjectHashMap<>();
 
-  /** The open connections to relays that have carried a request. */
-  private final Set<Connection> usedRelays = new HashSet<>();
+  /** By node id and loop index, the connections on which nodes with lower ids send requests. */
+  private final Int2ObjectHashMap<@Nullable Connection[]> acceptedByNodeId =
+      new Int2ObjectHashMap<>();
+
+  /** The connections in use whose loss the cluster client does not report as a route change. */
+  private final Set<Connection> watchedConnections = new HashSet<>();
 
   private final IntArrayList reroutedGroupIds = new IntArrayList();
+  private boolean isLargeCluster;
   private RelayGrid grid = RelayGrid.NONE;
 
   /** {@code onRelayChange} gets each partition whose requests may have been lost at a relay. */
@@ -99,6 +106,21 @@ final class RequestRouter implements ClusterView.Listener {
     queues.sendToAll(closed);
   }
 
+  /** Notes that a request has arrived on {@code connection}. */
+  void recordRequest(Connection connection) {
+    Peer peer = connection.getPeer();
+    int peerId = getNodeId(connection);
+    if (!isLargeCluster || peerId >= nodeId) {
+      return;
+    }
+    @Nullable Connection[] connections = acceptedByNodeId.get(peerId);
+    if (connections == null || connections.length != peer.loopCount()) {
+      connections = new Connection[peer.loopCount()];
+      acceptedByNodeId.put(peerId, connections);
+    }
+    connections[peer.loopIndex()] = connection;
+  }
+
   void relayResponse(ClientResponse response) {
     Connection gateway = gatewaysByClientId.get(response.clientId());
     if (gateway != null) {
@@ -120,20 +142,20 @@ final class RequestRouter implements ClusterView.Listener {
         relayClose(connection, new ClientClosed(clientId, /* hasMoved= */ true));
       }
     }
-    if (usedRelays.remove(connection)) {
-      int relayId = getNodeId(connection);
-      reportPartitions(leaderId -> grid.getRelayId(leaderId) == relayId);
+    if (watchedConnections.remove(connection)) {
+      int peerId = getNodeId(connection);
+      reportPartitions(leaderId -> leaderId == peerId || grid.getRelayId(leaderId) == peerId);
     }
   }
 
   @Override
   public void onMetadataChange(int[] changedGroupIds) {
     ClusterMetadata metadata = cluster.getMetadata();
-    boolean isLarge = metadata.getBrokers().size() >= minRelayBrokerCount;
-    queues.setPaced(isLarge);
+    isLargeCluster = metadata.getBrokers().size() >= minRelayBrokerCount;
+    queues.setPaced(isLargeCluster);
     RelayGrid previous = grid;
-    grid = isLarge ? RelayGrid.createGrid(nodeId, metadata) : RelayGrid.NONE;
-    if (!usedRelays.isEmpty() && !grid.equals(previous)) {
+    grid = isLargeCluster ? RelayGrid.createGrid(nodeId, metadata) : RelayGrid.NONE;
+    if (!watchedConnections.isEmpty() && !grid.equals(previous)) {
       reportPartitions(leaderId -> grid.getRelayId(leaderId) != previous.getRelayId(leaderId));
     }
   }
@@ -159,6 +181,7 @@ final class RequestRouter implements ClusterView.Listener {
 
   private void relayRequest(Connection gateway, RelayRequest relayed) {
     if (gateway.isOpen()) {
+      recordRequest(gateway);
       gatewaysByClientId.put(relayed.request().client().clientId(), gateway);
       sendDirectly(relayed.groupIds(), relayed.request());
     }
@@ -184,11 +207,11 @@ final class RequestRouter implements ClusterView.Listener {
   /** A relay is bypassed until its connection is open. */
   private @Nullable Connection findRelay(int groupId) {
     int relayId = getRelayId(groupId);
-    Connection relay = relayId == NO_NODE ? null : cluster.getConnection(relayId, groupId);
+    Connection relay = relayId == NO_NODE ? null : findConnection(relayId, groupId);
     if (relay == null || !relay.isOpen()) {
       return null;
     }
-    usedRelays.add(relay);
+    watchedConnections.add(relay);
     return relay;
   }
 
@@ -202,8 +225,26 @@ final class RequestRouter implements ClusterView.Listener {
    */
   private @Nullable Connection findLeader(int groupId) {
     return GroupIds.isPartition(groupId) || cluster.hasQuorum(groupId)
-        ? cluster.getConnection(cluster.getLeaderId(groupId), groupId)
+        ? findConnection(cluster.getLeaderId(groupId), groupId)
         : null;
+  }
+
+  /** Requests on a connection that the peer uses too need no TCP acknowledgements of their own. */
+  private @Nullable Connection findConnection(int peerId, int groupId) {
+    @Nullable Connection[] connections = acceptedByNodeId.get(peerId);
+    Connection accepted =
+        connections == null || !GroupIds.isPartition(groupId)
+            ? null
+            : connections[GroupIds.getLoopIndex(groupId, connections.length)];
+    // A silent connection may have failed without being closed.
+    if (accepted == null
+        || !accepted.isOpen()
+        || loop.getActiveNanos() - accepted.getLastReceiveNanos()
+            > cluster.getTiming().getDurableResponseNanos()) {
+      return cluster.getConnection(peerId, groupId);
+    }
+    watchedConnections.add(accepted);
+    return accepted;
   }
 
   private static int getNodeId(Connection connection) {
