@@ -39,10 +39,17 @@ record LocalCluster(List<LocalNode> nodes) {
   private static final List<String> DEDICATED_PROCESSOR_OPTIONS =
       List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1");
 
-  /** Shortens the time that each JVM spends compiling; see journal/optimization.md. */
-  private static final List<String> SHARED_PROCESSOR_OPTIONS =
+  private static final List<String> SHARED_PROCESSOR_OPTIONS = List.of("-XX:+UseSerialGC");
+
+  /**
+   * As in bin/verdict: less compilation at the start, and none repeated when a fault takes new
+   * branches. See journal/jit-compilation.md.
+   */
+  private static final List<String> COMPILER_OPTIONS =
       List.of(
-          "-XX:+UseSerialGC",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:-UseTypeSpeculation",
           "-XX:FreqInlineSize=150",
           "-XX:InlineSmallCode=1000",
           "-XX:LoopOptsCount=5",
@@ -273,6 +280,7 @@ record LocalCluster(List<LocalNode> nodes) {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-Dverdict.log.level=INFO"));
+    options.addAll(COMPILER_OPTIONS);
     options.addAll(processorCount > 1 ? DEDICATED_PROCESSOR_OPTIONS : SHARED_PROCESSOR_OPTIONS);
     return options;
   }
