@@ -7,9 +7,9 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Limits a producer's concurrent commit calls while they wait in a standing queue. If all calls are
- * slow, one limit covers the producer. Otherwise only the slow destination has one: a shard, or one
- * event loop of a broker. Without a standing queue there is no limit, so a stall or a failover
+ * Limits a producer's concurrent commit calls while they wait in a standing queue. If most calls
+ * are slow, one limit covers the producer. Otherwise only the slow destination has one: a shard, or
+ * one event loop of a broker. Without a standing queue there is no limit, so a stall or a failover
  * refuses nothing. See journal/overload.md. The registry's lock guards it.
  */
 final class AdmissionController {
@@ -34,7 +34,7 @@ final class AdmissionController {
   private static final class Window {
     final int minLimit;
     int callCount;
-    long meanExcessNanos;
+    long meanNanos;
 
     /** The slow responses attributed to it since it was last fast. */
     int slowResponseCount;
@@ -45,6 +45,13 @@ final class AdmissionController {
 
     Window(int minLimit) {
       this.minLimit = minLimit;
+    }
+
+    void updateMean(long sampleNanos, long maxFastMeanNanos) {
+      meanNanos += (sampleNanos - meanNanos) / MEAN_SAMPLE_COUNT;
+      if (meanNanos <= maxFastMeanNanos) {
+        slowResponseCount = 0;
+      }
     }
 
     boolean isLimited(long nowNanos) {
@@ -127,11 +134,12 @@ final class AdmissionController {
    * calls share. A slow response is attributed to those with nearly the highest mean.
    */
   void recordResponse(int[] destinations, long responseNanos, long nowNanos) {
-    long thresholdNanos = getTargetNanos(nowNanos) + timing.base().getDiskStallNanos();
+    long targetNanos = getTargetNanos(nowNanos);
+    long thresholdNanos = targetNanos + timing.base().getDiskStallNanos();
     adjustLimit(producerWindow, responseNanos, nowNanos);
-    if (responseNanos <= getTargetNanos(nowNanos)) {
-      producerWindow.slowResponseCount = 0;
-    } else if (responseNanos > thresholdNanos) {
+    // With this bound, the mean exceeds the target only if most calls are slow.
+    producerWindow.updateMean(Math.min(responseNanos, 2 * targetNanos), targetNanos);
+    if (responseNanos > thresholdNanos) {
       recordSlowResponse(producerWindow, nowNanos);
     }
 
@@ -139,12 +147,9 @@ final class AdmissionController {
     long highestMeanNanos = 0;
     for (int destination : destinations) {
       Window window = getWindow(destination);
-      window.meanExcessNanos += (excessNanos - window.meanExcessNanos) / MEAN_SAMPLE_COUNT;
-      if (window.meanExcessNanos <= thresholdNanos) {
-        window.slowResponseCount = 0;
-      }
+      window.updateMean(excessNanos, thresholdNanos);
       adjustLimit(window, excessNanos, nowNanos);
-      highestMeanNanos = Math.max(highestMeanNanos, window.meanExcessNanos);
+      highestMeanNanos = Math.max(highestMeanNanos, window.meanNanos);
     }
     if (excessNanos <= thresholdNanos) {
       return;
@@ -152,7 +157,7 @@ final class AdmissionController {
     long minMeanNanos = Math.max(thresholdNanos, (long) (ATTRIBUTION_FRACTION * highestMeanNanos));
     for (int destination : destinations) {
       Window window = getWindow(destination);
-      if (window.meanExcessNanos > minMeanNanos) {
+      if (window.meanNanos > minMeanNanos) {
         recordSlowResponse(window, nowNanos);
         if (destination >= 0
             && window.isLimited(nowNanos)

@@ -93,6 +93,12 @@ final class LeaderConnections {
     return link != null && link.lastUseNanos > timeNanos;
   }
 
+  /** Returns whether the loop of a partition's leader has answered after {@code timeNanos}. */
+  boolean hasAnsweredAfter(int groupId, long timeNanos) {
+    Link link = findUsableLink(groupId);
+    return link != null && link.lastAnswerNanos > timeNanos;
+  }
+
   /** Pings a partition's leader after a timeout. A connection that stays silent is suspended. */
   void testConnection(int groupId) {
     Link link = findUsableLink(groupId);
@@ -129,6 +135,7 @@ final class LeaderConnections {
     boolean isUsable;
     EventLoop.@Nullable Timer pingTimer;
     long lastUseNanos = Long.MIN_VALUE;
+    long lastAnswerNanos = Long.MIN_VALUE;
 
     /** The active time from which a new connection replaces this one. */
     long expiryNanos;
@@ -157,6 +164,7 @@ final class LeaderConnections {
     @Override
     public void onMessage(Connection source, Message message) {
       resumeLink();
+      lastAnswerNanos = loop.getMonotonicNanos();
       view.receiveMessage(message, false);
     }
 

@@ -76,7 +76,10 @@ final class WriteSender {
       queue.firstUnsentSequence = Math.min(queue.firstUnsentSequence, write.sequence);
       return true;
     }
-    return queue.sendWrite(write, /* connection= */ null, loop.getMonotonicNanos());
+    // The gateway costs two brokers' time, so it only replaces a connection that may have failed.
+    return leaders.hasAnsweredAfter(write.groupId, write.routeNanos)
+        ? queue.sendWrite(write)
+        : queue.sendWrite(write, /* connection= */ null, loop.getMonotonicNanos());
   }
 
   /**

@@ -183,6 +183,16 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void resendsEachWriteOnceDuringASevenSecondStall() {
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    startCommits(100);
+    runForMillis(7_000);
+
+    // The budget allows up to 9 more.
+    assertThat(cluster.getRequests(BrokerMessage.Write.class)).hasSizeBetween(200, 209);
+  }
+
+  @Test
   void awaitsTheNewLeaderAfterNotLeader() {
     cluster.errorInjector =
         message -> message instanceof CommitTransaction ? ErrorCode.NOT_LEADER : ErrorCode.NONE;

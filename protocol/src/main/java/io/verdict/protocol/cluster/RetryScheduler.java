@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * One timer serves all requests. Confined to the event loop.
  */
 public final class RetryScheduler implements ClusterView.Listener {
+  private static final long NEVER = Long.MIN_VALUE;
   private static final int MAX_DOUBLINGS = 10;
   private static final long MAX_EXTENDED_BACKOFF_NANOS = SECONDS.toNanos(1);
 
@@ -57,6 +58,10 @@ public final class RetryScheduler implements ClusterView.Listener {
     private boolean isBackingOff;
     private int failureCount;
     private int timeoutCount;
+
+    /** When a timeout last caused a resend on the current route, or {@link #NEVER}. */
+    private long lastResendNanos = NEVER;
+
     private long dueNanos;
 
     /** The start of the running timeout, after the allowance for the transfer. */
@@ -73,7 +78,7 @@ public final class RetryScheduler implements ClusterView.Listener {
 
     /** Returns whether its wait includes a loss or a refusal, and so is no response time. */
     public final boolean wasResent() {
-      return failureCount + timeoutCount > 0;
+      return failureCount > 0 || lastResendNanos != NEVER;
     }
 
     public final boolean isBackingOff() {
@@ -208,8 +213,13 @@ public final class RetryScheduler implements ClusterView.Listener {
 
   /** Returns whether to resend {@code request} after its timeout; see {@link ResendBudget}. */
   public boolean tryAcquireResend(Request request) {
-    return getWaitNanos(request) >= getTiming().getUnconditionalResendNanos()
-        || budget.tryAcquire();
+    long nowNanos = loop.getMonotonicNanos();
+    long silenceNanos = nowNanos - Math.max(request.waitStartNanos, request.lastResendNanos);
+    if (silenceNanos < getTiming().getUnconditionalResendNanos() && !budget.tryAcquire()) {
+      return false;
+    }
+    request.lastResendNanos = nowNanos;
+    return true;
   }
 
   /**
@@ -295,6 +305,7 @@ public final class RetryScheduler implements ClusterView.Listener {
   private void restartWait(Request request) {
     request.failureCount = 0;
     request.timeoutCount = 0;
+    request.lastResendNanos = NEVER;
     request.waitStartNanos = loop.getMonotonicNanos();
   }
 
