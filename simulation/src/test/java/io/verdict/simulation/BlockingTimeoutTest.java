@@ -75,12 +75,7 @@ class BlockingTimeoutTest {
 
   @Test
   void stalledAttemptOfAKeyedCommitReleasesReadersAfterOneSecondAndIsRetried() {
-    int auditGroupId = getGroupId("audit");
-    scenario.simulation.setInterceptor(
-        (source, target, message) ->
-            message instanceof Forward forward && forward.groupId() == auditGroupId
-                ? SimulatedNetwork.Interceptor.DROP
-                : 0);
+    dropAuditWrites();
     CompletableFuture<Outcome> stalled =
         sharedProducer.commitRecordsAsync(
             "stalled", List.of(createRecord("orders"), createRecord("audit")));
@@ -92,6 +87,43 @@ class BlockingTimeoutTest {
     scenario.waitUntil(ofMillis(200), () -> getLastStableOffset() >= 22);
     scenario.simulation.setInterceptor((source, target, message) -> 0);
     assertThat(((Committed) awaitResult(stalled)).attemptCount()).isEqualTo(2);
+  }
+
+  @Test
+  void backlogOfStalledAttemptsIsNotRetried() {
+    dropAuditWrites();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      outcomes.add(
+          sharedProducer.commitRecordsAsync(
+              "stalled-" + index, List.of(createRecord("orders"), createRecord("audit"))));
+    }
+    scenario.runFor(ofMillis(300));
+    commitRecord(sharedProducer);
+    for (int count = 0; count < 30; count++) {
+      commitRecord(otherProducer);
+    }
+
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+
+    assertThat(outcomes)
+        .extracting(outcome -> ((Committed) awaitResult(outcome)).attemptCount())
+        .containsOnly(1);
+  }
+
+  @Test
+  void slowNetworkDefersOnlyABlockerThatOutlastsAFailover() {
+    scenario.network.setDelay(ofMillis(30), ofMillis(35));
+    for (int count = 0; count < 300; count++) {
+      commitRecord(otherProducer);
+    }
+    flushRecord(sharedProducer);
+    commitRecord(otherProducer);
+
+    scenario.runFor(ofMillis(500));
+
+    assertThat(getLastStableOffset()).isEqualTo(300);
+    scenario.waitUntil(ofMillis(500), () -> getLastStableOffset() == 302);
   }
 
   @Test
@@ -125,6 +157,15 @@ class BlockingTimeoutTest {
             scenario.context, scenario.cluster.createClientConfig(), 1_000 + number, -1, 60_000);
     scenario.waitUntil(ofSeconds(10), producer::isOpen);
     return producer.getClient();
+  }
+
+  private void dropAuditWrites() {
+    int auditGroupId = getGroupId("audit");
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof Forward forward && forward.groupId() == auditGroupId
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
   }
 
   private Transaction flushRecord(VerdictProducer<byte[], byte[]> producer) {

@@ -75,6 +75,14 @@ public record TransactionTiming(Timing timing) {
     return timing.getResponseNanos() / 2;
   }
 
+  /**
+   * Returns the delay above which deferrals take effect only as a failover ends, and slow down its
+   * recovery. Only a blocker that outlasts a failover is then deferred.
+   */
+  public long getMaxUsefulDeferralDelayNanos() {
+    return timing.getResponseNanos() + timing.getRoundTripNanos();
+  }
+
   /** Returns how long writes wait for the controllers' evidence, which they serve from memory. */
   public long getEvidenceTimeoutNanos() {
     return timing.getResponseNanos();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockerSelector {
   /** Bounds the work of one poll. A partition with more open transactions is overloaded. */
-  private static final int MAX_SCANNED_TRANSACTIONS = 4_096;
+  static final int MAX_SCANNED_TRANSACTIONS = 4_096;
 
   private final BrokerContext context;
   private final PartitionLeader leader;
@@ -40,9 +40,12 @@ final class BlockerSelector {
    */
   List<List<PartitionTransaction>> selectMovableBlockers(Set<Long> deferredProducerIds) {
     List<List<PartitionTransaction>> selected = new ArrayList<>(0);
+    int freeCount = context.deferrals().getFreeBlockerCount();
     for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
       PartitionTransaction first = transactions.get(0);
-      if (!areEligible(transactions)
+      freeCount -= transactions.size();
+      if (freeCount < 0
+          || !areEligible(transactions)
           || !transactions.stream().allMatch(this::mayDefer)
           || !holdAllLaterWrites(transactions, leader.getSequenceState(first.id.producerId()))
           || !context.deferrals().acquireDeferrals(transactions.size())) {

@@ -29,6 +29,11 @@ final class DeferralScheduler {
   private static final double DEFERRALS_PER_WRITE = 0.1;
 
   private static final int MAX_BURST_COUNT = 4_096;
+
+  /** Every held write causes a read of all its partition's blockers, so their number is limited. */
+  private static final int MAX_BLOCKERS_PER_CLUSTER = 16_384;
+
+  private static final int MIN_BLOCKERS_PER_LOOP = 64;
   private static final int POLLS_PER_DELAY = 4;
   private static final long MIN_POLL_INTERVAL_NANOS = 1_000_000;
   private static final long MAX_POLL_INTERVAL_NANOS = 25_000_000;
@@ -37,12 +42,14 @@ final class DeferralScheduler {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final EnumCounter<DeferralEvent> events;
+  private final int loopCount;
   private final int delayPercent;
   private final long maxHeldBytes;
   private final MedianEstimate openTime = new MedianEstimate();
   private final MedianEstimate replicationTime = new MedianEstimate();
   private List<PartitionDeferrals> polledPartitions = new ArrayList<>();
   private double availableCount = MAX_BURST_COUNT;
+  private int blockerCount;
   private long heldBytes;
 
   /** Moves a fixed ratio towards each sample, so that outliers weigh no more than other samples. */
@@ -60,6 +67,7 @@ final class DeferralScheduler {
     this.loop = context.loop();
     this.cluster = context.cluster();
     this.events = context.metrics().deferralEvents();
+    this.loopCount = context.loopCount();
     this.delayPercent = config.deferralDelayPercent();
     this.maxHeldBytes = config.maxWaitingBytes();
     this.evidenceReader = new EvidenceReader(context, this::getReadIntervalNanos);
@@ -97,6 +105,19 @@ final class DeferralScheduler {
     return isAdmitted;
   }
 
+  /** Counts the transactions that are deferred or proposed; {@code delta} may be negative. */
+  void addBlockerCount(int delta) {
+    blockerCount += delta;
+  }
+
+  /**
+   * Returns how many more transactions may be deferred, which is negative after a takeover of many.
+   */
+  int getFreeBlockerCount() {
+    int share = MAX_BLOCKERS_PER_CLUSTER / (cluster.getMetadata().getBrokers().size() * loopCount);
+    return Math.max(share, MIN_BLOCKERS_PER_LOOP) - blockerCount;
+  }
+
   /** Returns false if this loop holds too many requests already. */
   boolean reserveMemory(HeldRequest request) {
     boolean hasRoom = heldBytes < maxHeldBytes;
@@ -120,7 +141,12 @@ final class DeferralScheduler {
 
   /** Returns the age from which a transaction that blocks a reader is deferred. */
   long getDelayNanos() {
-    return getSlowTransactionNanos() * delayPercent / 100;
+    TransactionTiming timing = getTiming();
+    long delayNanos = getSlowTransactionNanos();
+    if (delayNanos > timing.getMaxUsefulDeferralDelayNanos()) {
+      delayNanos = Math.max(delayNanos, timing.getHoldTimeoutNanos());
+    }
+    return delayNanos * delayPercent / 100;
   }
 
   /** Returns how long a read may be unanswered or inconclusive before the next one is sent. */

@@ -37,6 +37,9 @@ final class EvidenceReader {
   /** All brokers together send a controller about 5,000 requests per second at most. */
   private static final long CONTROLLER_INTERVAL_NANOS = 200_000;
 
+  /** This many transactions cost a controller about as much as a request's packets. */
+  private static final int TRANSACTIONS_PER_REQUEST_COST = 50;
+
   private static final int MAX_TRANSACTIONS_PER_READ = 4_096;
 
   private final LoopContext context;
@@ -95,7 +98,8 @@ final class EvidenceReader {
     long requestCount = 0;
     for (Map.Entry<Integer, List<Blocker>> queued : queuedBlockersByShard.entrySet()) {
       List<Integer> nodeIds = selectReplicas(queued.getKey(), nowNanos);
-      requestCount += nodeIds.size();
+      requestCount +=
+          nodeIds.size() * (1L + queued.getValue().size() / TRANSACTIONS_PER_REQUEST_COST);
       for (List<Blocker> blockers : Lists.partition(queued.getValue(), MAX_TRANSACTIONS_PER_READ)) {
         sendRead(queued.getKey(), nodeIds, blockers, nowNanos);
       }

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * after the write arrived. Until then the write is held, and takes no offset.
  */
 final class PartitionDeferrals {
-  private static final int MAX_DEFERRED_TRANSACTIONS = 4_096;
+  /** Keeps the scans of a partition with a backlog below about 0.2% of its event loop. */
+  private static final long SCAN_INTERVAL_NANOS_PER_TRANSACTION = 100_000;
+
   private static final int OPEN_TIME_PER_WAIT = 8;
 
   private final BrokerContext context;
@@ -45,6 +47,7 @@ final class PartitionDeferrals {
   /** The latest blocker that could not be deferred. */
   private @Nullable Blocker immovableBlocker;
 
+  private long nextScanNanos = Long.MIN_VALUE;
   private long nextProposalNanos = Long.MIN_VALUE;
   private boolean isAdvanceScheduled;
   private boolean isPollScheduled;
@@ -181,24 +184,34 @@ final class PartitionDeferrals {
     if (!leader.isActive()) {
       return;
     }
-    if (isBlocked()
-        && context.loop().getMonotonicNanos() >= nextProposalNanos
-        && state.getDeferredTransactionCount() < MAX_DEFERRED_TRANSACTIONS
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (!isBlocked()) {
+      blockingTimeouts.checkBlockers(List.of());
+    } else if (nowNanos >= nextScanNanos) {
+      nextScanNanos =
+          nowNanos
+              + SCAN_INTERVAL_NANOS_PER_TRANSACTION
+                  * Math.min(
+                      state.getOpenTransactions().size(), BlockerSelector.MAX_SCANNED_TRANSACTIONS);
+      scanBlockers(nowNanos);
+    }
+    scheduleAdvance();
+    schedulePollIfNeeded();
+  }
+
+  private void scanBlockers(long nowNanos) {
+    if (nowNanos >= nextProposalNanos
         && partition.getReplica().getAppendError() == ErrorCode.NONE) {
       selector
           .selectMovableBlockers(deferralsByProducer.keySet())
           .forEach(transactions -> transactions.forEach(this::addBlocker));
       readOutcomeOfImmovableBlocker();
     }
-    blockingTimeouts.checkBlockers(
-        isBlocked() ? selector.selectImmovableBlockers(deferralsByProducer.keySet()) : List.of());
-    scheduleAdvance();
-    schedulePollIfNeeded();
+    blockingTimeouts.checkBlockers(selector.selectImmovableBlockers(deferralsByProducer.keySet()));
   }
 
   void close(ErrorCode error) {
-    deferralsByProducer.values().forEach(this::requeueLaterWrites);
-    deferralsByProducer.clear();
+    List.copyOf(deferralsByProducer.values()).forEach(this::endDeferral);
     while (!heldRequests.isEmpty()) {
       completeRequest(heldRequests.removeFirst(), error);
     }
@@ -253,6 +266,7 @@ final class PartitionDeferrals {
                     context.loop().getMonotonicNanos(),
                     scheduler.evidenceReader.getNextReadId()));
     deferral.blockers.add(new Blocker(this, transaction));
+    scheduler.addBlockerCount(1);
     return deferral;
   }
 
@@ -294,7 +308,9 @@ final class PartitionDeferrals {
   }
 
   private void advanceDeferred(Deferral deferral, long nowNanos) {
+    int previousCount = deferral.blockers.size();
     deferral.blockers.removeIf(blocker -> !blocker.transaction.isOpen());
+    scheduler.addBlockerCount(deferral.blockers.size() - previousCount);
     if (deferral.blockers.isEmpty()) {
       endDeferral(deferral);
       return;
@@ -377,7 +393,9 @@ final class PartitionDeferrals {
   }
 
   private void endDeferral(Deferral deferral) {
-    deferralsByProducer.remove(deferral.producerId);
+    if (deferralsByProducer.remove(deferral.producerId, deferral)) {
+      scheduler.addBlockerCount(-deferral.blockers.size());
+    }
     requeueLaterWrites(deferral);
   }
 

@@ -77,6 +77,17 @@ final class BrokerFixture {
     metadataRecipients.forEach(node -> node.receiveMetadata(metadataLog.size()));
   }
 
+  /** Makes the metadata show a cluster of {@code totalCount} brokers. */
+  void registerAbsentBrokers(int totalCount) {
+    for (int index = nodes.size(); index < totalCount; index++) {
+      int nodeId = 1_000 + index;
+      publishChanges(
+          new MetadataDelta.SetBroker(
+              new BrokerMetadata(
+                  nodeId, 1, 1, BrokerProcess.getAddress(nodeId), null, false, false)));
+    }
+  }
+
   void registerNode(BrokerProcess node) {
     NodeIdentity identity = node.getIdentity();
     publishChanges(

@@ -354,6 +354,28 @@ class DeferralTest {
     assertThat(fixture.getLeader().getLastStableOffset()).isZero();
   }
 
+  @Test
+  void eventLoopKeepsAtMostItsShareOfTheClustersDeferrals() {
+    fixture.registerAbsentBrokers(/* totalCount= */ 128);
+    int share = 16_384 / 128;
+    for (int count = 0; count < share; count++) {
+      slowProducer.sendMessage(slowProducer.createWrite("slow"));
+    }
+    fixture.runForMillis(50);
+    otherProducer.commitValues("fast");
+    slowProducer.pingForMillis(250);
+    ScriptedProducer thirdProducer = createProducer(9);
+    thirdProducer.writeValues("excess");
+    otherProducer.commitValues("blocked");
+    slowProducer.pingForMillis(250);
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(share + 1);
+
+    shard.pushOutcome(new TransactionId(7, 1, 0, 0), false);
+    thirdProducer.pingForMillis(250);
+
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(share + 3);
+  }
+
   private ScriptedProducer createProducer(long producerId) {
     ScriptedProducer producer = new ScriptedProducer(fixture, producerId, 1);
     producer.wireVersion = Versions.V2;
