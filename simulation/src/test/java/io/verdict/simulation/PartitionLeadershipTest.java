@@ -194,6 +194,23 @@ class PartitionLeadershipTest {
   }
 
   @Test
+  void neverConcentratesCellWhoseDisksStallInTurn() {
+    List<SimulatedNode> cell = scenario.cluster.getHosts(listLeaderships(broker).get(0).groupId());
+    long epochSum = sumLeaderEpochs();
+    long partitionCount = cell.stream().mapToLong(this::countLeaderships).sum();
+
+    for (int step = 0; step < 12; step++) {
+      cell.get(step % 3).disk.stallOperation(DiskOperation.SYNC, ofMillis(1_700));
+      load.measureLatencies(ofMillis(1_800));
+      assertThat(scenario.cluster.getMetadata().getImpairments())
+          .filteredOn(Impairment::demoted)
+          .hasSizeLessThanOrEqualTo(1);
+    }
+
+    assertThat(sumLeaderEpochs()).isLessThanOrEqualTo(epochSum + partitionCount);
+  }
+
+  @Test
   void movesPartitionThatSlowsEveryLeaderOnce() {
     PartitionMetadata hot = listLeaderships(broker).get(0);
     for (int step = 0; step < 200; step++) {

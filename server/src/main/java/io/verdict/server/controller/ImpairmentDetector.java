@@ -145,7 +145,7 @@ final class ImpairmentDetector {
       ServiceEvidence evidence,
       BrokerAssignments assignments,
       List<BrokerSession> sessions) {
-    if (!session.isHealthy()) {
+    if (session.heartbeat.shuttingDown()) {
       return true;
     }
     long nowNanos = loop.getActiveNanos();
@@ -157,25 +157,28 @@ final class ImpairmentDetector {
     if (3 * demotedCount >= sessions.size()) {
       return false;
     }
-    if (cause == Cause.DISK || hasStalledLoop(session, nowNanos)) {
+    if (hasFailed(session, evidence, nowNanos)) {
       return true;
     }
     boolean isIdle = assignments.getWriteRate(session.identity.nodeId()) < IDLE_WRITE_RATE;
     if (streamPeers(session, assignments)
-        .anyMatch(peer -> peer.holdsDown(session.service, isIdle, nowNanos))) {
+        .anyMatch(peer -> peer.holdsDown(session.service, cause, isIdle, nowNanos))) {
       return false;
     }
     return cause == Cause.UNRESPONSIVE
+        || cause == Cause.DISK
         || (streamPeers(session, assignments).anyMatch(peer -> !peer.isImpaired())
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
                     && !isOnlyBusy(session.identity.nodeId(), evidence, assignments))));
   }
 
-  /** A silence as long as the heartbeat timeout is a failure, and no longer a suspicion. */
-  private boolean hasStalledLoop(BrokerSession session, long nowNanos) {
+  /** A stall that lasts far longer than an overload's is a failure, and no longer a suspicion. */
+  private boolean hasFailed(BrokerSession session, ServiceEvidence evidence, long nowNanos) {
     return session.getReportSkewNanos() > timing.getReportSkewNanos()
-        || session.service.getSilenceNanos(nowNanos) >= liveness.getTimeoutNanos();
+        || session.service.getSilenceNanos(nowNanos) >= liveness.getTimeoutNanos()
+        || evidence.getDiskStallNanos(session.identity.nodeId())
+            >= 2 * timing.getStallTimeoutNanos();
   }
 
   /** Returns whether a hot key, or the partitions of a peer, explain a broker's round trip. */

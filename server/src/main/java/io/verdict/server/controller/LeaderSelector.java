@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +182,9 @@ final class LeaderSelector {
           partition, Reason.LEADER_SHUTTING_DOWN, nodeId -> liveness.isHealthyFor(nodeId, 0));
     }
     if (leader.heartbeat.diskImpaired()) {
-      return appointBest(partition, Reason.DISK_IMPAIRED, this::isStable);
+      return hasHealthyMajority(partition)
+          ? appointBest(partition, Reason.DISK_IMPAIRED, this::isStable)
+          : null;
     }
     if (leader.service.isDemoted()) {
       return appointBest(
@@ -192,6 +195,17 @@ final class LeaderSelector {
       return replaceLeaderWithoutQuorum(partition);
     }
     return report != null && balance ? findPlannedMove(partition, report) : null;
+  }
+
+  /** If not, as when a shared disk stalls, no other leader could commit either. */
+  private boolean hasHealthyMajority(PartitionMetadata partition) {
+    long healthyCount =
+        Arrays.stream(partition.replicaNodeIds())
+            .boxed()
+            .flatMap(nodeId -> Stream.ofNullable(liveness.getUpSession(nodeId)))
+            .filter(BrokerSession::isHealthy)
+            .count();
+    return 2 * healthyCount > partition.targetNodeIds().length;
   }
 
   private @Nullable Appointment replaceLeaderWithoutQuorum(PartitionMetadata partition) {
@@ -265,9 +279,7 @@ final class LeaderSelector {
   /** The batches grow, so that few requests wait while a restarted broker links its code. */
   private int getReturnLimit(int nodeId) {
     int previousCount = leaderCounts.get(nodeId) - plannedMoveCounts.get(nodeId);
-    return remainingReturnCount == 0
-        ? 0
-        : Math.min(MAX_PLANNED_MOVES_PER_BROKER, Math.max(1, RETURN_GROWTH_FACTOR * previousCount));
+    return remainingReturnCount == 0 ? 0 : Math.max(1, RETURN_GROWTH_FACTOR * previousCount);
   }
 
   /** A demoted leader may still serve, so a replica that is being rebuilt must not replace it. */

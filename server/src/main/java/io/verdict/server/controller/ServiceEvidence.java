@@ -77,6 +77,10 @@ final class ServiceEvidence {
         getLowerMedian(diskStallNanos.values().stream().mapToLong(Long::longValue));
   }
 
+  long getDiskStallNanos(int nodeId) {
+    return diskStallNanos.getOrDefault(nodeId, 0L);
+  }
+
   long getMedianRoundTripNanos() {
     return medianNanos;
   }
@@ -104,7 +108,7 @@ final class ServiceEvidence {
   }
 
   @Nullable Symptom findSlowness(int nodeId) {
-    long stallNanos = diskStallNanos.getOrDefault(nodeId, 0L);
+    long stallNanos = getDiskStallNanos(nodeId);
     if (stallNanos > timing.getDiskTimeoutNanos() + 2 * typicalDiskStallNanos) {
       return new Symptom(
           Cause.DISK,

@@ -27,9 +27,7 @@ final class ServiceRecord {
   private boolean isRelapse;
   private boolean followsPeerDemotion;
 
-  /** Whether the load of its partitions may have caused the latest demotion. */
-  private boolean isLoadSuspected;
-
+  private @Nullable Cause demotionCause;
   private long onsetNanos = NEVER;
   private long demotionNanos = NEVER;
   private long holdDownEndNanos = NEVER;
@@ -64,7 +62,10 @@ final class ServiceRecord {
    * Returns whether this broker's demotion keeps {@code peer} from being demoted on suspicion:
    * while it lasts, and afterwards if the symptom followed the leaderships or has moved twice.
    */
-  boolean holdsDown(ServiceRecord peer, boolean isPeerIdle, long nowNanos) {
+  boolean holdsDown(ServiceRecord peer, Cause peerCause, boolean isPeerIdle, long nowNanos) {
+    if (peerCause == Cause.DISK && demotionCause != Cause.DISK) {
+      return false; // Every replica writes the same bytes, so leaderships do not overload a disk.
+    }
     boolean followedLeaderships =
         peer.onsetNanos - demotionNanos < 2 * timing.getStabilizationNanos();
     return demoted
@@ -131,9 +132,7 @@ final class ServiceRecord {
     demoted = true;
     demotionNanos = nowNanos;
     this.followsPeerDemotion = followsPeerDemotion;
-    isLoadSuspected =
-        observed.cause() == Cause.SLOW
-            || (observed.cause() == Cause.UNRESPONSIVE && followsPeerDemotion);
+    demotionCause = observed.cause();
     isRelapse = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
     backoffLevel = isRelapse ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
   }
@@ -141,7 +140,7 @@ final class ServiceRecord {
   private void endImpairment() {
     if (demoted) {
       demotionEndNanos = symptomSeenNanos;
-      if (isLoadSuspected) {
+      if (demotionCause == Cause.SLOW || followsPeerDemotion) {
         holdDownEndNanos = demotionEndNanos + 2 * preferredLeaderDelayNanos;
       }
       if (symptomSeenNanos - onsetNanos > timing.getBrokerTimeoutNanos()) {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class TrafficBalancer {
   private static final Logger LOG = LoggerFactory.getLogger(TrafficBalancer.class);
   private static final double MAX_RATE_RATIO = 1.5;
+  private static final double NEGLIGIBLE_SHARE = 0.003;
 
   /** After a restart, these compile the broker's code before its hot partition returns. */
   private static final int MIN_PARTITION_COUNT = 5;
@@ -89,13 +90,14 @@ final class TrafficBalancer {
 
   /** Offers the busiest partitions first, so that few of them move. */
   private void relieveBroker(int nodeId, Long2LongCounterMap rates, PartitionChanges changes) {
+    long initialRate = rates.get(nodeId);
     List<PartitionMetadata> partitions =
         metadata.getPartitions().stream()
-            .filter(
-                partition -> getPreferredId(partition) == nodeId && traffic.getRate(partition) > 0)
+            .filter(partition -> getPreferredId(partition) == nodeId)
+            .filter(partition -> traffic.getRate(partition) > NEGLIGIBLE_SHARE * initialRate)
             .sorted(Comparator.comparingLong(traffic::getRate).reversed())
             .toList();
-    long initialRate = rates.get(nodeId);
+
     int movedCount = 0;
     for (PartitionMetadata partition : partitions) {
       int peerId = findLeastLoadedId(partition, rates);

@@ -105,6 +105,18 @@ class FailoverTest {
   }
 
   @Test
+  void returnsUpToATenthOfThePartitionsInOneBatch() {
+    ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(450);
+    cluster.simulator.runFor(ofSeconds(25));
+    cluster.getNode(BROKER_ID).process.pauseFor(ofMillis(500));
+    cluster.runUntil(() -> hasFailedOver(cluster));
+
+    cluster.runUntil(() -> cluster.countLeaderships(BROKER_ID) > 16);
+
+    assertThat(cluster.countLeaderships(BROKER_ID)).isEqualTo(16 + 45);
+  }
+
+  @Test
   void loadsRestartedBrokerGraduallyWhenItsPeerFails() {
     ControllerCluster cluster = new ControllerCluster(1, 3).createTopic(60);
     cluster.getNode(BROKER_ID).process.kill();
