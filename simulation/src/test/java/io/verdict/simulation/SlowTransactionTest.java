@@ -18,6 +18,7 @@ import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.server.broker.Partition;
@@ -237,6 +238,33 @@ class SlowTransactionTest {
 
     assertThat(awaitOffset(outcome)).isEqualTo(3);
     assertThat(awaitOffset(lateOutcome)).isEqualTo(4);
+  }
+
+  @Test
+  void resendOfADecidedWriteDoesNotDiscardTheVoteOfAnUnansweredCommit() {
+    commitTransaction(slowProducer, slowTransaction);
+    dropFilter = (target, message) -> message instanceof ClientResponse;
+    Transaction unanswered = sendRecord(slowProducer);
+    CompletableFuture<Outcome> outcome =
+        slowProducer.getClient().commitTransactionAsync(unanswered);
+    CompletableFuture<Outcome> resentOutcome =
+        slowProducer.getClient().commitTransactionAsync(sendRecord(slowProducer));
+    scenario.runFor(ofMillis(100));
+    dropFilter =
+        (target, message) -> message instanceof ClientResponse || isWriteOf(unanswered, message);
+    scenario.runFor(ofMillis(1_500));
+
+    dropFilter = (target, message) -> isWriteOf(unanswered, message);
+    scenario.deposeLeaders();
+
+    assertThat(awaitOffset(outcome)).isEqualTo(3);
+    assertThat(awaitOffset(resentOutcome)).isEqualTo(4);
+  }
+
+  private static boolean isWriteOf(Transaction transaction, Message message) {
+    return message instanceof Forward forward
+        && MessageCodec.INSTANCE.decode(forward.message()) instanceof VotingWrite voting
+        && voting.write().transactionId().equals(transaction.getHandle().transactionId());
   }
 
   private boolean isForPartition(Message message) {

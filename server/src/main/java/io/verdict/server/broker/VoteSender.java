@@ -41,6 +41,9 @@ final class VoteSender implements ClusterView.Listener {
     final WriteVote vote;
     final long sendTick;
 
+    /** Whether the shard cannot have committed the transaction before it gets this vote. */
+    final boolean isFirst;
+
     /** The tick at which the partition was first seen to have the outcome. */
     long decisionTick = UNDECIDED;
 
@@ -51,6 +54,7 @@ final class VoteSender implements ClusterView.Listener {
       this.transaction = transaction;
       this.vote = vote;
       this.sendTick = sendTick;
+      this.isFirst = transaction != null && transaction.isOpen() && !transaction.hasVoted;
     }
   }
 
@@ -119,10 +123,10 @@ final class VoteSender implements ClusterView.Listener {
       sentVotes.removeFirst();
     }
     PartitionTransaction transaction = findTransaction(groupId, vote);
+    sentVotes.add(new SentVote(groupId, transaction, vote, tickCount));
     if (transaction != null) {
       transaction.hasVoted = true;
     }
-    sentVotes.add(new SentVote(groupId, transaction, vote, tickCount));
   }
 
   private void sendVote(WriteVote vote) {
@@ -143,8 +147,10 @@ final class VoteSender implements ClusterView.Listener {
     for (SentVote sent : sentVotes) {
       if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
         sent.decisionTick = tickCount;
-        progressTickByShard.put(
-            sent.shard, Math.max(progressTickByShard.get(sent.shard), sent.sendTick));
+        if (sent.isFirst) {
+          progressTickByShard.put(
+              sent.shard, Math.max(progressTickByShard.get(sent.shard), sent.sendTick));
+        }
       }
     }
     long expiredTick =
