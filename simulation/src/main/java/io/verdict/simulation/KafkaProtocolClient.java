@@ -142,7 +142,11 @@ final class KafkaProtocolClient {
         });
   }
 
-  void closeConnection(int nodeId) {
+  void closeConnections() {
+    cluster.brokers.forEach(node -> closeConnection(node.getNodeId()));
+  }
+
+  private void closeConnection(int nodeId) {
     Stream.of(connectionsByNodeId.remove(nodeId), coordinatorConnections.remove(nodeId))
         .filter(Objects::nonNull)
         .forEach(KafkaClientConnection::close);

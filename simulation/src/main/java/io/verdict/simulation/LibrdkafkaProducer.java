@@ -24,6 +24,7 @@ import org.apache.kafka.common.requests.InitProducerIdResponse;
 final class LibrdkafkaProducer implements SequentialClient.Step {
   private static final double REPLACEMENT_PROBABILITY = 0.03;
   private static final double ABORT_PROBABILITY = 0.1;
+  private static final double DISCONNECTION_PROBABILITY = 0.3;
 
   /** After a retriable error: a delivery timeout, or a connection error that is not retried. */
   private static final double ABANDONMENT_PROBABILITY = 0.15;
@@ -220,6 +221,9 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
       boolean isCommit = !context.drawEvent(ABORT_PROBABILITY);
       if (isCommit) {
         checkout.recordCommitCall();
+      }
+      if (context.drawEvent(DISCONNECTION_PROBABILITY)) {
+        client.closeConnections();
       }
       sendEndTxn(isCommit);
     }

@@ -59,7 +59,7 @@ class TransactionV1Test {
   @Test
   void delayedCommitOnANewConnectionLeavesALaterTransactionOpen() {
     writeRecord();
-    closeConnections();
+    client.connections.closeConnections();
     client.delayNextRequest(ApiKeys.END_TXN, DELAY);
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
     writeRecord();
@@ -73,7 +73,7 @@ class TransactionV1Test {
   void repeatedCommitSucceedsAfterALostResponse() {
     writeRecord();
     commitTransaction();
-    closeConnections();
+    client.connections.closeConnections();
 
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
     writeRecord();
@@ -85,7 +85,7 @@ class TransactionV1Test {
   void abortFailsAfterACommitWithALostResponse() {
     writeRecord();
     commitTransaction();
-    closeConnections();
+    client.connections.closeConnections();
 
     assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
   }
@@ -93,9 +93,9 @@ class TransactionV1Test {
   @Test
   void abortOfAWrittenTransactionSucceedsOnEveryConnection() {
     writeRecord();
-    closeConnections();
+    client.connections.closeConnections();
     assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
-    closeConnections();
+    client.connections.closeConnections();
     assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
@@ -103,7 +103,7 @@ class TransactionV1Test {
   void repeatedCommitIsNotAbortableAfterFencing() {
     writeRecord();
     commitTransaction();
-    closeConnections();
+    client.connections.closeConnections();
     client.initializeProducer(TRANSACTIONAL_ID);
 
     assertThat(commitTransaction()).isEqualTo(Errors.PRODUCER_FENCED);
@@ -119,7 +119,7 @@ class TransactionV1Test {
     scenario.runFor(DELAY);
 
     assertThat(getPartition().getLogEndOffset()).isEqualTo(1);
-    closeConnections();
+    client.connections.closeConnections();
     assertThat(commitTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
@@ -143,7 +143,7 @@ class TransactionV1Test {
     scenario.runFor(DELAY);
 
     assertThat(getPartition().getLogEndOffset()).isZero();
-    closeConnections();
+    client.connections.closeConnections();
     assertThat(sendBatch(nextSequence))
         .as("the gap is abortable")
         .isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
@@ -203,7 +203,7 @@ class TransactionV1Test {
   }
 
   private void commitWithDelayedBatch() {
-    closeConnections();
+    client.connections.closeConnections();
     client.delayNextRequest(ApiKeys.PRODUCE, DELAY);
     assertThat(sendBatch(nextSequence)).isEqualTo(Errors.NETWORK_EXCEPTION);
     writeRecord();
@@ -241,10 +241,6 @@ class TransactionV1Test {
   private Errors callCoordinator(ApiMessage request) {
     return KafkaRequests.getError(
         client.callCoordinator(CoordinatorType.TRANSACTION, TRANSACTIONAL_ID, request));
-  }
-
-  private void closeConnections() {
-    scenario.cluster.brokers.forEach(node -> client.connections.closeConnection(node.getNodeId()));
   }
 
   private int getGroupId() {

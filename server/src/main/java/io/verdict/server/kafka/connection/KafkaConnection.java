@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -53,7 +52,6 @@ public final class KafkaConnection {
   private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
   private final Map<Class<?>, ConnectionAttachment> attachments = new LinkedHashMap<>();
   private @Nullable ClientAuthentication authentication;
-  private @Nullable EndTxnRequestData lastEndTxn;
   private ClientLibrary library = ClientLibrary.OTHER;
   private boolean hasRecentActivity;
   private boolean isProcessing;
@@ -177,13 +175,6 @@ public final class KafkaConnection {
 
   void setLibrary(ClientLibrary library) {
     this.library = library;
-  }
-
-  /** Returns whether {@code endTxn} repeats the previous EndTxn of this connection. */
-  public boolean recordEndTxn(EndTxnRequestData endTxn) {
-    boolean isRepeated = endTxn.equals(lastEndTxn);
-    lastEndTxn = endTxn;
-    return isRepeated;
   }
 
   void closeAfterError(String description, RuntimeException cause) {

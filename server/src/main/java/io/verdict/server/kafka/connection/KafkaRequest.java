@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -111,6 +112,17 @@ public final class KafkaRequest {
       // A response echoes client input, such as a string that its own encoding cannot hold.
       connection.closeAfterError("Cannot encode the response to " + header.apiKey(), e);
     }
+    completeRequest();
+  }
+
+  /** As {@link #sendResponse(ApiMessage)}, for a body that is encoded in the request's version. */
+  public void sendEncodedResponse(ByteBuffer body) {
+    ResponseHeader responseHeader = header.toResponseHeader();
+    ByteBuffer prefix =
+        MessageUtil.toByteBufferAccessor(responseHeader.data(), responseHeader.headerVersion())
+            .buffer();
+    response =
+        ByteBuffer.allocate(prefix.remaining() + body.remaining()).put(prefix).put(body).flip();
     completeRequest();
   }
 

@@ -27,7 +27,9 @@ public final class FindCoordinatorHandler implements ApiHandler<FindCoordinatorR
   @Override
   public void handleRequest(KafkaRequest request, FindCoordinatorRequestData data) {
     Reachability.answerRequest(
-        loop, request, reachability -> createResponse(request, data, reachability));
+        loop,
+        request,
+        reachability -> request.sendResponse(createResponse(request, data, reachability)));
   }
 
   private FindCoordinatorResponseData createResponse(

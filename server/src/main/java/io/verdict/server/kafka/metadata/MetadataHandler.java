@@ -35,6 +35,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   private final KafkaLoop loop;
   private final FailoverQueue failovers;
+  private final MetadataCache cache = new MetadataCache();
 
   MetadataHandler(KafkaLoop loop) {
     this.loop = loop;
@@ -46,7 +47,41 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
     failovers.runAfterFailover(
         () ->
             Reachability.answerRequest(
-                loop, request, reachability -> createResponse(request, data, reachability)));
+                loop, request, reachability -> sendResponse(request, data, reachability)));
+  }
+
+  private void sendResponse(
+      KafkaRequest request, MetadataRequestData data, Reachability reachability) {
+    if (!isCacheable(data)) {
+      request.sendResponse(createResponse(request, data, reachability));
+      return;
+    }
+    var key =
+        new MetadataCache.Key(
+            data,
+            request.getVersion(),
+            request.getConnection().isLibrdkafka(),
+            data.topics().stream()
+                .map(MetadataRequestTopic::name)
+                .filter(name -> mayDescribe(request, name))
+                .toList(),
+            reachability.cutOffGroupIds());
+    request.sendEncodedResponse(
+        cache.getResponse(
+            loop.getMetadata().getVersion(),
+            key,
+            () -> createResponse(request, data, reachability)));
+  }
+
+  /** Returns true for the usual request of a producer or consumer: existing topics, by name. */
+  private boolean isCacheable(MetadataRequestData data) {
+    return !data.includeClusterAuthorizedOperations()
+        && !data.includeTopicAuthorizedOperations()
+        && data.topics() != null
+        && !data.topics().isEmpty()
+        && data.topics().stream()
+            .allMatch(
+                topic -> hasTopicName(topic) && loop.getMetadata().getTopic(topic.name()) != null);
   }
 
   private MetadataResponseData createResponse(

@@ -15,8 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
  * The brokers and leaders that this node may name to a Kafka client.
@@ -35,11 +33,11 @@ record Reachability(
    * client prefers an open one, and would never ask a node with newer metadata.
    */
   static void answerRequest(
-      KafkaLoop loop, KafkaRequest request, Function<Reachability, ApiMessage> responseFactory) {
+      KafkaLoop loop, KafkaRequest request, Consumer<Reachability> responder) {
     collectReachability(
         loop,
         reachability -> {
-          request.sendResponse(responseFactory.apply(reachability));
+          responder.accept(reachability);
           if (reachability.isCutOff()) {
             loop.getEventLoop().schedule(CLOSE_DELAY_NANOS, request.getConnection()::close);
           }

@@ -5,6 +5,7 @@ import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.kafka.connection.ApiHandler;
+import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
@@ -38,6 +39,17 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   private final KafkaLoop loop;
   private final TransactionV1Handler protocolV1;
 
+  private static final class PreviousRequest implements ConnectionAttachment {
+    private @Nullable EndTxnRequestData previous;
+
+    /** Returns whether {@code request} repeats the connection's previous EndTxn. */
+    boolean recordRequest(EndTxnRequestData request) {
+      boolean isRepeated = request.equals(previous);
+      previous = request;
+      return isRepeated;
+    }
+  }
+
   EndTxnHandler(KafkaLoop loop, TransactionV1Handler protocolV1) {
     this.loop = loop;
     this.protocolV1 = protocolV1;
@@ -50,7 +62,11 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       protocolV1.endTransaction(request, data);
     } else if (!CoordinatorRequests.isCoordinator(loop)) {
       sendError(request, Errors.NOT_COORDINATOR);
-    } else if (mayOvertakeRecords(request, data) && !request.getConnection().recordEndTxn(data)) {
+    } else if (mayOvertakeRecords(request, data)
+        && !request
+            .getConnection()
+            .getAttachment(PreviousRequest.class, PreviousRequest::new)
+            .recordRequest(data)) {
       sendError(request, Errors.CONCURRENT_TRANSACTIONS);
     } else {
       decideTransaction(request, data);
