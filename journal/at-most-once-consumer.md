@@ -28,3 +28,17 @@ Kafka has no equivalent, so the baseline is a `KafkaConsumer` that claims nothin
 The claims double the state log's commits. Their effect on the checkout is within these runs' noise, and needs an idle machine.
 The second baseline run's stall was not investigated. A poll takes three sequential rounds: claims, the range and the offsets.
 Overlapping the last two with the next poll would lower the latency, but a death would then put two polls in doubt.
+
+On idle machines, three of 8 vCPUs with a controller and two brokers each, and a fourth for the program; 15 s after a ramp of 30 s.
+Each run charged all 1,200,000 orders exactly once.
+
+| Consumer | Charges/s | Until the checkout's commit, p50 / p99 ms | Until the charge |
+|---|---|---|---|
+| `KafkaConsumer` | 39,871 | 40 / 153 | 63 / 213 |
+| | 39,886 | 37 / 85 | 60 / 139 |
+| | 39,901 | 42 / 92 | 70 / 138 |
+| `AtMostOnceConsumer` | 39,427 | 44 / 164 | 279 / 1,065 |
+| | 38,336 | 49 / 105 | 763 / 1,560 |
+| | 39,667 | 44 / 89 | 235 / 428 |
+
+Eight consumers with 500 records per poll need a poll every 100 ms for this rate, so they are probably at their limit here.

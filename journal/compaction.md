@@ -41,4 +41,21 @@ One run on a heavily loaded machine, with the C1 compiler only, 3 brokers, one p
 | Reading the 500,000 survivors | 1.8 s |
 | Each broker killed and its disk erased, in turn | the same offsets, keys and values; 106 MiB each |
 
-Not measured: the same run on Kafka, and checkout latency during a pass.
+Not measured: checkout latency during a pass.
+
+## Beside Kafka
+
+`benchmarks/compare-libraries --brokers 3 --experiments compaction`, alternating on idle 8-vCPU machines: a million keys are written
+four times, and compaction counts as complete when at most 1.25 million records remain.
+
+| Build | Writing, s | Until compacted, s |
+|---|---|---|
+| First version (one run) | 4.6 | 26.9 |
+| The next pass starts at once instead of after 5 s, on a slower machine | 7.8, 6.5, 6.1 | 46.4, 28.3, 21.9 |
+| Kafka 4.4 beside it | 15.2, 14.2, 14.7 | 3.1, 1.0, 3.4 |
+| **Also 1.2 million keys per pass instead of 700,000, and reads of 1 MiB** | 4.9, 5.2, 7.0 | 8.0, 8.7, 8.8 |
+| Kafka 4.4 beside it | 8.7, 9.4, 10.3 | 6.8, 5.0, 4.3 |
+
+**Wrong guess:** the pauses between passes. The keys did not fit one table, so each of about six passes rewrote all survivors. The
+table is now allocated at its final size, which needs the memory that its growth took. The last two changes were not timed apart.
+A partition with more than 1.2 million changing keys still needs several passes.

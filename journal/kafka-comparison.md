@@ -53,3 +53,62 @@ under these conditions, so they cannot show how much of the difference the polli
 The clients are the limit in every row. Of 567 profile samples of a load process, 351 were in `RecordAccumulator.ready` and `drain`.
 The first visits every partition that the producer has ever written, in each iteration of its sender, so the rate also falls
 during a run. No broker can change that. Eight load processes instead of three gained nothing.
+
+## Libraries and frameworks
+
+`benchmarks/compare-libraries --brokers 3 --duration 12`, on the changes of `bbff07a`: 3 controllers, 3 brokers and the client on an
+idle 8-vCPU virtual machine with JDK 25. Each run has a new cluster, and the systems alternate. Verdict syncs to disk and Kafka 4.4
+does not. The warm-up is only as long as the measurement, which probably costs Kafka more. Speeds drifted by up to a half between rounds.
+
+| Case | System | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Java transaction, p50 / p99 ms | Kafka | 17.0 / 29.8 | 20.8 / 33.1 | 14.2 / 24.3 |
+| | Verdict, `KafkaProducer` | 111.6 / 120.5 | 113.0 / 121.6 | 109.3 / 113.2 |
+| | the same with `retry.backoff.ms=10` | 16.5 / 20.0 | 18.7 / 23.8 | 15.9 / 18.3 |
+| | `VerdictKafkaProducer` | 2.6 / 5.8 | 3.2 / 6.5 | 1.4 / 2.4 |
+| Python transaction | Kafka | 60.9 / 75.0 | 73.2 / 92.2 | 60.1 / 66.9 |
+| | Verdict | 8.1 / 12.3 | 21.5 / 38.3 | 5.4 / 7.2 |
+| The same with offsets | Kafka | 120.2 / 138.8 | 124.6 / 139.5 | 111.4 / 134.6 |
+| | Verdict | 11.5 / 17.1 | 13.0 / 30.5 | 6.0 / 8.5 |
+| The same, aborted | Kafka | 56.0 / 63.9 | 69.4 / 80.7 | 59.1 / 68.9 |
+| | Verdict | 16.1 / 23.3 | 20.5 / 39.5 | 10.5 / 13.2 |
+| Streams `exactly_once_v2`: thousand records/s; p50 ms at 1,000/s | Kafka | 61; 105 | 41; 122 | 58; 101 |
+| | Verdict | 60; 87 | 31; 118 | 67; 72 |
+| Connect, exactly-once file source | Kafka | 72; 21 | 102; 17 | 80; 19 |
+| | Verdict | 15; 171 | 18; 169 | 18; 169 |
+| | the same with `producer.retry.backoff.ms=10` | 88; 23 | 99; 22 | 96; 24 |
+| MirrorMaker 2, within one cluster | Kafka | 224; 12 | 325; 11 | 285; 11 |
+| | Verdict | 314; 11 | 300; 12 | 263; 11 |
+
+The worst gap is the repeated EndTxn. Streams flushes before it commits, so its commits are now exempt. Before that, one run gave
+44,000 records/s at a p50 of 220 ms, beside Kafka's 69,000 and 100 ms. Connect sends its offsets just before it commits, which is
+exactly the race, so it and plain producers keep the repetition. [compaction.md](compaction.md) and
+[at-most-once-consumer.md](at-most-once-consumer.md) have the other two experiments.
+
+## Peak rates with the load on other machines
+
+3 controllers and 3 brokers on one 8-vCPU machine, and the load on two more; 2,000 partitions; 20 s after a warm-up of 45 s, 120 s for
+Kafka and 30 s for the native client. The virtual network costs CPU for each packet.
+
+| System | txn/s | Server CPU per transaction, ms |
+|---|---|---|
+| Kafka, 150 stock producers | 196, 182, 186 | 30 in the first run. The others were stopped before their history check |
+| `0f093a1`, 1,800 stock producers | 5,796, 5,722, 5,726 | 0.69, 0.68, 0.68 |
+| `8300e9c`, the same | 2,569, 3,036 with 219 failed checkouts, 5,236 | 1.67, 1.49, 0.89 |
+| `8300e9c`, native client with keys | 15,200, 14,490, 15,806 | 0.39, 0.41, 0.37 |
+
+Kafka needs over twice the CPU per transaction that it does on 32 vCPUs, so these ratios overstate those of the compact setup.
+
+**The newer build is slower with stock producers.** The first guess was packet loss. In both slow runs a broker had lost its 667
+leaderships without a fault, and the rate fell while they moved; the third run had only elections among the controllers.
+With the load on the servers' machine (`benchmarks/compare --systems verdict-stock --brokers 3`):
+
+| Build | txn/s | Server CPU per transaction, ms |
+|---|---|---|
+| `0f093a1` | 2,537, 2,553, 3,130 | 0.59, 0.58, 0.45 |
+| `017d16d`, alternating with it | 834, 2,497, 2,476 | 1.70, 0.62, 0.65 |
+| The same with cached Metadata responses, afterwards | 2,761, 2,651, 2,600 | 0.55, 0.60, 0.61 |
+
+A stock client fetches all its topics' metadata at its start and after a leader has moved, so brokers now keep the encoded response.
+The gain is within the variation, and three runs cannot show that it prevents the slow mode. The slow run's logs were not kept.
+While 1,800 producers start on a cold, saturated machine, up to 421 transactions of the warm-up failed.

@@ -45,6 +45,7 @@ A commit that is repeated after a lost response commits an empty transaction, an
 ## Checks
 
 `TransactionV1Test` scripts each race, and five planted bugs fail it. Every simulator seed runs a model of librdkafka, with
-requests delayed by up to 12 s, under the history check and a check of its consumer offsets. `LibrdkafkaFailoverIT` runs
+requests delayed by up to 12 s, under the history check and a check of its consumer offsets. It found the three of those bugs that
+were tried, but the delayed commit only once the model also dropped its connections (seed 3, after none in 110). `LibrdkafkaFailoverIT` runs
 confluent-kafka for Python through kills. Confluent's Go binding 2.0.2 and .NET binding 2.14.0, built from source against
 librdkafka 2.14.1, each committed and aborted with offsets once, without faults. [kafka-comparison.md](kafka-comparison.md) has the timings.
