@@ -9,8 +9,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * Limits a producer's concurrent commit calls while they wait in a standing queue. If most calls
  * are slow, one limit covers the producer. Otherwise only the slow destination has one: a shard, or
- * one event loop of a broker. Without a standing queue there is no limit, so a stall or a failover
- * refuses nothing. See journal/overload.md. The registry's lock guards it.
+ * one event loop of a broker. Without a standing queue there is no limit, so a brief stall or a
+ * failover refuses nothing. See journal/overload.md. The registry's lock guards it.
  */
 final class AdmissionController {
   static final int[] NO_DESTINATIONS = {};
@@ -71,6 +71,9 @@ final class AdmissionController {
   /** Until then a queue is taken for a temporary loss of capacity, and may be longer. */
   private long slowdownDeadlineNanos = Long.MIN_VALUE;
 
+  /** When a call last ended with a response, or began as the only one. */
+  private long progressNanos;
+
   private long minResponseNanos;
   private long previousMinResponseNanos;
   private long intervalEndNanos = Long.MIN_VALUE;
@@ -108,7 +111,11 @@ final class AdmissionController {
   }
 
   void addCall(long nowNanos) {
-    producerWindow.callCount++;
+    if (producerWindow.callCount++ == 0) {
+      progressNanos = nowNanos;
+    } else if (nowNanos - progressNanos > timing.getMaxStallNanos()) {
+      startLimit(producerWindow, MIN_PRODUCER_LIMIT, nowNanos);
+    }
     surges.recordCall(nowNanos);
     // Under a limit, the admitted calls no longer show the demand.
     if (nowNanos >= limitExpiryNanos) {
@@ -134,6 +141,7 @@ final class AdmissionController {
    * calls share. A slow response is attributed to those with nearly the highest mean.
    */
   void recordResponse(int[] destinations, long responseNanos, long nowNanos) {
+    progressNanos = nowNanos;
     long targetNanos = getTargetNanos(nowNanos);
     long thresholdNanos = targetNanos + timing.base().getDiskStallNanos();
     adjustLimit(producerWindow, responseNanos, nowNanos);

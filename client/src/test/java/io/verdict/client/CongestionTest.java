@@ -155,6 +155,22 @@ class CongestionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void stopsAdmittingAfterFourSecondsWithoutAResponse() {
+    cluster.holdFilter = CommitTransaction.class::isInstance;
+    int admittedCount = 0;
+    for (int step = 0; step < 800; step++) {
+      admittedCount += countAdmittedCalls("step-" + step, 1);
+      runForMillis(10);
+    }
+    assertThat(admittedCount).isEqualTo(402);
+
+    cluster.deliverHeldRequests();
+    runForMillis(100);
+
+    assertThat(countAdmittedCalls("recovered", 1_000)).isEqualTo(64);
+  }
+
+  @Test
   void resendsFewWritesDuringAStallAndNoneOnAnElection() {
     cluster.holdFilter = CommitTransaction.class::isInstance;
     List<CompletableFuture<Outcome>> calls = new ArrayList<>();

@@ -85,7 +85,12 @@ public record ClientTiming(Timing base) {
     return getOverloadTargetNanos() + 2 * base.getDurableResponseNanos();
   }
 
-  /** Returns the time after which such a slowdown counts as an overload. */
+  /** Returns for how long a producer admits calls while none ends. A handover takes less. */
+  public long getMaxStallNanos() {
+    return 2 * PromiseLimits.COMMIT_NANOS / 5;
+  }
+
+  /** Returns the time after which a slowdown counts as an overload. */
   public long getMaxSlowdownNanos() {
     return 30 * getStandingQueueNanos();
   }
