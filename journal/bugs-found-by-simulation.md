@@ -168,6 +168,19 @@ cleanup policy. Another topic's keys are replaced and deleted, each by one clien
 | 6 of 4,500, such as 20351132 | replicas not restored in 25 s | The new workload's. Values of 40 KB, meant to give a pass several chunks, outgrew the smallest catch-up rate. The chunk size is drawn instead |
 | 21360129, 21361278 | a stock producer got `OUT_OF_ORDER_SEQUENCE_NUMBER` | [The server's](compaction.md#details) |
 
+## Seeds during the changes to failover and replication
+
+| Seeds | Commit | Failure | Cause and fix |
+|---|---|---|---|
+| 22362077 | ff8e1bd | a stock producer was fenced without a replacement | Its new epoch was closed as idle while the open request waited for another shard. Only a replacement fences now (`ProducerFencingTest`) |
+| 22362037 | ff8e1bd | a new consumer got nothing from a slow broker for 10 s | Each retention check read the same segment heads again, and over 100 such reads were queued. They now share one (`RetentionTest`) |
+| 22370251 | ff8e1bd | a rebuild took over 25 s | A follower that was busy for milliseconds was probed after 300 ms. It now is at the next poll (`RaftReplicationTest`) |
+| 24360524, 24360608, 25351620, 25372246 | d490421, 7d3ffd9 | a stock producer did not commit in 20 s | A slow node was not demoted, because a peer had been shortly before. [That now needs evidence of load](leadership-follows-service.md) |
+| 25360589, 25362070 | 7d3ffd9 | `UNKNOWN` during a one-way link failure | On a shared connection the peer's heartbeats counted as responses, so the detour took 9 s (`LinkRoutingTest`) |
+
+**A wrong guess.** For 22362037 the binary search of the segment heads was suspected, and the seed passed once that was changed. But any change makes a seed
+take another course. With the change enabled only from the failing step on, it still failed. The search is exponential anyway now, which takes 7 disk reads instead of 13 in `RetentionTest`.
+
 ## Found by reading
 
 Votes, deferrals and their evidence, restores, HTTP commits and compaction were read again for losses and wrong answers. Each finding failed a test first.
@@ -183,6 +196,8 @@ Votes, deferrals and their evidence, restores, HTTP commits and compaction were 
 - A queue limit of 32 made a burst of several hundred resolutions take over 10 s. It is now 128.
 - The late reader made one read per 40 ms, too few for 600 small segments.
 - A controller that ran for 8 ms between two samples was recorded as certainly down (15219).
+- The only producer was paused or isolated for all 10 minutes (25351016).
+- A replica was removed, deleted and made a voter again between two samples. Followers now apply late, so it looked like a deleted voter (28360794).
 - The request that ended a drain overtook the one that started it (2320).
 
 ## Choices

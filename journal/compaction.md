@@ -26,7 +26,7 @@ A partition gets the new entries and snapshot format only after its first compac
 - **DeleteRecords with offset -1**, if delayed, would delete later records. The high watermark is read first, and used only once the client has shown that it still waits.
 - A refused append first waited for the next maintenance check, 5 s, and held up the loop's other passes. It now has its own timer.
 - `log dump --json` first printed the chunks' records, 148 MB for one partition. It now prints their descriptions.
-- A retried batch of a transaction that had timed out and been compacted got `OUT_OF_ORDER_SEQUENCE_NUMBER`. It now learns that the transaction has ended. This was the only defect that the [simulation](bugs-found-by-simulation.md#compaction) found in compaction.
+- A retried batch of a transaction that had timed out and been compacted got `OUT_OF_ORDER_SEQUENCE_NUMBER`. It now learns that the transaction has ended. The [simulation](bugs-found-by-simulation.md#compaction) found that.
 
 ## Observations
 

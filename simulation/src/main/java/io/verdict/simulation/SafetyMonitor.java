@@ -88,7 +88,7 @@ final class SafetyMonitor {
       GroupHistory group = groups.computeIfAbsent(groupId, unused -> new GroupHistory());
       for (SimulatedNode node : cluster.nodes) {
         Replica replica = node.findReplica(groupId);
-        if (replica == null || replica.getAppliedIndex() == 0) {
+        if (replica == null || replica.getLastIndex() == 0) {
           checkDeletion(group, node, groupId);
         }
         if (replica != null) {
