@@ -79,3 +79,27 @@ simulated storm, the p99 fell from 611 to 532 ms, and the p99.9 from 794 to 690 
 A restarted controller loads about 100 classes when it first leads. A rehearsal without I/O would reach
 about half of them. In one run at 20,000 checkouts/s, the return of two shards, one of them to a restarted
 node, gave a worst second with a p99 of 230 ms, against a calm 68 ms.
+
+## Shorter elections
+
+Mean time in ms until the successor serves, over 30 simulated faults in the storm, or 12 for the last row. Each row adds one change.
+
+| Change | Fault | Before | After |
+|---|---|---|---|
+| A new leader resends its uncommitted entries; followers that lacked the end of its log used to reject its first one | kill | 341 | 245 |
+| The pre-vote overlaps the last quarter of the timeout | pause | 388 | 355 |
+| The first successor of a leader that resigned skips the pre-vote | deposed | 196 | 156 |
+| Impaired nodes wait only for healthy ones, and nobody hands over to a node whose own stall has begun | all disks stall for 3 s, 24 ms round trip | 377 | 127 |
+
+On separate machines, the last case used to put four of six groups on one node, and took up to 440 ms to elect. It now takes 50 to 130 ms by the
+nodes' logs. `bench` reported 525 ms in that run, because it polls leaders that are busy with the backlog. The last answer came after 739 ms instead of 979 and 1,060.
+
+A controller that restarted within 30 s campaigns last. As a successor, one took 240 ms from its election to its first commit, against 30 to 100 ms for the others.
+
+## Election cascades
+
+On a saturated machine two handovers caused 52 elections. Each successor took the whole backlog, fell silent for longer than 800 ms, and was replaced,
+which replayed the backlog. Its timeout and grace period now double whenever the predecessor was silent too, up to 3.2 s.
+
+The cooldown after a slow leader had the opposite fault: in seeds 9176224 and 10131659 the successor became slow by itself, and kept its groups for a minute.
+The first successor may now be demoted too, if its round trip exceeds 175 ms.

@@ -100,3 +100,88 @@ Larger cells would spread that load, at the price of more packets without faults
 With a real loss of 5% on one of 60 brokers, its host retransmitted only 7 and 8 of 1000 segments, and the other hosts up
 to 2. The first rule, twice the peers' rate plus 8, therefore missed it twice (p99 268 and 737 ms). The rule is now more
 than 5, and more than three times the peers' rate. It rests on that one run.
+
+## Bounding the demotions
+
+On 60 brokers the [busiest cell rotated its leaderships](fault-isolation-results.md#a-hot-cell-rotates-its-leaderships) every 2 s. Each
+fix had excused one more symptom of an overloaded successor, and the successor then showed another: slowness, silence, and on a shared disk
+a backlog. In one run of 65 nodes on one machine, 36 brokers were demoted for their disks, with 1,701 moves.
+
+| Option | Result |
+|---|---|
+| Tell load from a fault by the suspect's CPU time or loop delay | Not built. A silent broker reports nothing, and here much of the queueing is in the network tunnel |
+| Never move a partition to a broker that would then be the busiest | Not built. Every ordinary failover does that |
+| One demotion per replica set and minute | Landed first. 2 of about 7,000 seeds failed: on an idle cluster a second broker became slow 13 s later, and kept its leaderships |
+| **One at a time; a minute's hold-down if the symptom appears within 6 s of the move, or after two demotions under load; a third of the cluster per minute** | Chosen. It holds whatever the symptom is |
+
+A silence of 1 s and a disk stall of 6 s are failures, which no hold-down delays. So the price is that a second fault in one cell is
+detected as slowly as in ee0c07c. The ranking also avoided a broker in its backoff, which put all 100 leaderships on the third; it no longer does.
+
+The rotation is reproduced only in the simulator. On 9 separate brokers with 7,400 writes/s on one partition, neither version rotated.
+
+## Saturation is no evidence
+
+Each event loop now measures how late its timers run. The longest delay in 2 s had a median of 4 ms on separate machines, and of 39 to 636 ms
+with 23 cold nodes on 8 cores. A silence or round trip below six times the 97th percentile is ignored. These are single runs of that overload,
+through a 20 s ramp to 8,000/s and a storm:
+
+| Version | Demotions | Links judged failed | Elections, with the later returns |
+|---|---|---|---|
+| Before | 3 | 31 | 8 |
+| Hold-down, and [counted pongs](link-routing.md#false-failures-and-a-silent-relay) | 5 | 0 | 8 |
+| And the loop delay, three runs | 0, 0, 0 | 0, 0, 0 | 13, 14, 6 |
+| And compiler threads at nice 8 | 1 | 0 | 0 |
+
+The remaining elections followed pauses of the leader itself, of 0.4 to 2.5 s. Two of the three runs with the loop delay failed their history check,
+with about 30 answers after 10.2 s at the cold start.
+
+## Relieving a hot partition's leader
+
+In a calm run on 60 brokers, all 10 demotions hit the cells of the hottest keys, at round trips of 72 to 124 ms. The hottest broker has about 4,500
+writes/s against 1,800, and its demotion only gives that load to a peer. Brokers now report each partition's rate, which is used three times:
+
+- A failover places the heaviest partitions first, and they return last.
+- A broker with 1.2 times the mean traffic is not slow until its round trip exceeds the median by 175 ms.
+- `TrafficBalancer` makes the peers the preferred leaders of its other partitions.
+
+Moving the leaderships directly would need a second rule to keep them from returning. Changing the preferred leader needs none, and survives an election.
+On 9 brokers it moved 21 and 9 partitions during the ramp and none in two minutes of failures, and it evened them out again when the skew ended.
+Its gain in latency was not measured, since no broker was saturated there. If the hot broker itself fails, its successor now has about 17% more writes than before.
+
+## Where a failover's time goes on separate machines
+
+5 controllers and 9 brokers of 2 cores at 6,000/s, with temporary log lines. Times are ms after the injection, which takes about 20 ms to act;
+the machines' clocks differ by up to 50 ms. Each cell gives the range of two to five events, without those that met an fsync stall.
+
+| | Kill | Pause | Pause in the storm |
+|---|---|---|---|
+| Decided | 130–175 | 200–240 | 300–345 |
+| Appointee informed | 150–300 | 240–320 | 400–490 |
+| Majority fenced | 195–355 | 315–350 | 490–570 |
+| Serving | 230–525 | 380–475 | 565–660 |
+| First write committed | 270–670 | 445–585 | 640–770 |
+
+- A killed process keeps its sockets for over 100 ms, so a kill is hardly cheaper than a pause.
+- In the storm every hop takes 40 ms, and there are ten. An fsync stall on either remaining disk adds up to 300 ms.
+- Without the storm, a round trip took 60 to 130 ms instead of 7. **The cause was the JIT compiler.** A fault took 60 to 90 uncommon traps on each
+  survivor, the compiler threads then used 70% of a core, and the event loop waited for a core half of the time. The launcher now disables those traps,
+  and lowers the compiler's priority.
+
+| Longest checkout, one run each | Broker killed | Hottest broker paused | Another paused | Shard leader paused | Later p50 |
+|---|---|---|---|---|---|
+| Before all changes | 1,024 | 889 | 508 | 627 | 44–65 |
+| Default compiler options | 782, 463 | 1,114, 1,188 | 766, 627 | 639, 487 | 55–68 |
+| Nice 8 | 573 | 991 | 831 | 508 | 61–70 |
+| No traps | 510 | 762 | 522 | 473 | 35–76 |
+| Both | 498, 569 | 750, 758 | 479, 553 | 422, 403 | 32–65 |
+
+The goals of 300 and 500 ms are still missed for kills and for brokers' pauses.
+
+An appointee now fetches entries together with its fence, and a new leader resends its uncommitted entries instead of probing. Each saves a round trip
+when the two logs differ. In the simulated storm the mean time from the fence to serving fell from 175 to 146 ms.
+
+**Not built:**
+
+- Serving before the term's first entry commits, when the fenced logs are equal. It is unsafe for reads: the old leader may hold an uncommitted
+  deferral, which a third leader would adopt after this one had delivered the transaction at its first offsets.
+- Fencing while the appointment is being committed. It would save about 65 ms in the storm, but a lost proposal leaves the partition without a leader for 2 s.

@@ -12,6 +12,7 @@ import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An overloaded broker looks slow or silent too, and its demotion passes the overload on. No
  * measurement separates the two cases reliably, so the demotions are bounded instead: on suspicion,
  * the brokers that share a partition are demoted one at a time, and under load two a minute at
- * most. See journal/leadership-follows-service.md.
+ * most, and a third of the cluster a minute. See journal/leadership-follows-service.md.
  */
 final class ImpairmentDetector {
   private static final long IDLE_WRITE_RATE = 100;
@@ -150,17 +151,21 @@ final class ImpairmentDetector {
     }
     long nowNanos = loop.getActiveNanos();
     // A third is one rack. If more brokers look impaired, the cause is not theirs.
-    long demotedCount =
-        sessions.stream()
-            .filter(other -> other.service.isDemoted() && other.service.hasRecentSymptom(nowNanos))
-            .count();
-    if (3 * demotedCount >= sessions.size()) {
+    if (3 * countRecords(sessions, other -> other.isDemoted() && other.hasRecentSymptom(nowNanos))
+        >= sessions.size()) {
       return false;
     }
     if (hasFailed(session, evidence, nowNanos)) {
       return true;
     }
     boolean isIdle = assignments.getWriteRate(session.identity.nodeId()) < IDLE_WRITE_RATE;
+    long recentCount =
+        countRecords(
+            sessions,
+            other -> !other.equals(session.service) && other.wasRecentlyDemoted(nowNanos));
+    if (!isIdle && recentCount >= Math.max(2, sessions.size() / 3)) {
+      return false;
+    }
     if (streamPeers(session, assignments)
         .anyMatch(peer -> peer.holdsDown(session.service, cause, isIdle, nowNanos))) {
       return false;
@@ -171,6 +176,11 @@ final class ImpairmentDetector {
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
                     && !isOnlyBusy(session.identity.nodeId(), evidence, assignments))));
+  }
+
+  private static long countRecords(
+      List<BrokerSession> sessions, Predicate<ServiceRecord> condition) {
+    return sessions.stream().filter(session -> condition.test(session.service)).count();
   }
 
   /** A stall that lasts far longer than an overload's is a failure, and no longer a suspicion. */

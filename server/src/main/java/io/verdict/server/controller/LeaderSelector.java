@@ -302,6 +302,11 @@ final class LeaderSelector {
             .thenComparing(
                 broker ->
                     report != null && report.caughtUpNodeIds().contains(broker.identity.nodeId()))
+            // An empty new replica knows only the targets, which may all be empty too.
+            .thenComparing(
+                broker ->
+                    report == null
+                        && !NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))
             .thenComparing(broker -> broker.identity.nodeId() == partition.leaderId())
             .thenComparing(
                 broker -> NodeIds.contains(partition.targetNodeIds(), broker.identity.nodeId()))

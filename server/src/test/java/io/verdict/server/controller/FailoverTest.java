@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.GrowTopic;
+import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -210,6 +212,25 @@ class FailoverTest {
     assertThat(cluster.getMetadata().getPartitions())
         .allMatch(partition -> partition.leaderEpoch() == 2)
         .allMatch(partition -> partition.leaderId() == partition.targetNodeIds()[0]);
+  }
+
+  @Test
+  void appointsLeavingReplicaWhenEveryTargetIsEmpty() {
+    ControllerCluster cluster = startCluster(1);
+    int[] replicaIds = cluster.getPartition(0).replicaNodeIds();
+    int[] newIds =
+        IntStream.range(FIRST_BROKER_ID, FIRST_BROKER_ID + 6)
+            .filter(nodeId -> !NodeIds.contains(replicaIds, nodeId))
+            .toArray();
+    Arrays.stream(newIds).forEach(nodeId -> cluster.getNode(nodeId).process.pause());
+    cluster.performOperation(
+        new ReassignPartition("orders", 0, new int[] {replicaIds[0], newIds[0], newIds[1]}));
+
+    cluster.listNodeIds().forEach(nodeId -> cluster.getNode(nodeId).process.losePower());
+    cluster.eraseDisk(replicaIds[0]);
+    cluster.listNodeIds().forEach(cluster::startNode);
+
+    assertThat(cluster.runUntil(cluster::areAllPartitionsServing)).isLessThan(ofSeconds(5));
   }
 
   @Test

@@ -12,7 +12,9 @@ import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class TrafficBalancingTest {
   private static final int PARTITION_COUNT = 60;
 
-  private final ControllerCluster cluster = new ControllerCluster(1, 3);
+  private ControllerCluster cluster = new ControllerCluster(1, 3);
   private PartitionMetadata hot;
 
   @BeforeEach
@@ -83,6 +85,26 @@ class TrafficBalancingTest {
           .extracting(Impairment::nodeId, Impairment::demoted)
           .containsExactly(tuple(hot.leaderId(), delayMillis == 200));
     }
+  }
+
+  @Test
+  void demotesAtMostAThirdOfALoadedClusterPerMinute() {
+    cluster = new ControllerCluster(1, 12);
+    createTopic();
+    reportTraffic(50, 50, 5);
+    Set<Integer> demotedIds = new TreeSet<>();
+
+    for (int nodeId = FIRST_BROKER_ID; nodeId < FIRST_BROKER_ID + 12; nodeId++) {
+      cluster.getNode(nodeId).process.setReportedLoss(30);
+      reportTraffic(50, 50, 2);
+      cluster.getMetadata().getImpairments().stream()
+          .filter(Impairment::demoted)
+          .forEach(impairment -> demotedIds.add(impairment.nodeId()));
+      cluster.getNode(nodeId).process.setReportedLoss(0);
+      reportTraffic(50, 50, 3);
+    }
+
+    assertThat(demotedIds).hasSize(4);
   }
 
   private void reportTraffic(long hotRate, long otherRate, int durationSeconds) {
