@@ -135,6 +135,9 @@ through a 20 s ramp to 8,000/s and a storm:
 The remaining elections followed pauses of the leader itself, of 0.4 to 2.5 s. Two of the three runs with the loop delay failed their history check,
 with about 30 answers after 10.2 s at the cold start.
 
+With 65 nodes on a machine that also ran builds, 11 brokers were still demoted within 7 s. A real fault rarely hits several racks at once, so two
+demotions on other racks now delay the next by 6 s. Only the simulator has checked that rule.
+
 ## Relieving a hot partition's leader
 
 In a calm run on 60 brokers, all 10 demotions hit the cells of the hottest keys, at round trips of 72 to 124 ms. The hottest broker has about 4,500
@@ -176,6 +179,20 @@ the machines' clocks differ by up to 50 ms. Each cell gives the range of two to 
 | Both | 498, 569 | 750, 758 | 479, 553 | 422, 403 | 32–65 |
 
 The goals of 300 and 500 ms are still missed for kills and for brokers' pauses.
+
+Other faults on that cluster, one run each, with a calm p99 of 75 to 105 ms:
+
+| Fault | Before | After |
+|---|---|---|
+| A rack is killed; with two controllers: longest | 782; 905 | 498; 737 |
+| That rack's leaderships return: worst second's p99 | 174 | 167 |
+| Rolling restart: worst second's p99 | 436 | 338 |
+| A site with two controllers is cut off, 20 ms from the others: longest | | 863 |
+| `elections`: p99 | | 611 |
+| p50 / p99 with a throttled controller; stalled controller reads; a flapping broker | | 43 / 83; 38 / 73; 40 / 86 |
+| `failures` at 11,000/s with a hot key: p99 | 1,268 | **1,445** |
+
+"Before" already had the hold-down, except in the last row. There, 675 and 737 ms of the slowest checkouts were waits behind earlier transactions.
 
 An appointee now fetches entries together with its fence, and a new leader resends its uncommitted entries instead of probing. Each saves a round trip
 when the two logs differ. In the simulated storm the mean time from the fence to serving fell from 175 to 146 ms.

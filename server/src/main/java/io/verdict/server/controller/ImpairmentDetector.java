@@ -159,11 +159,7 @@ final class ImpairmentDetector {
       return true;
     }
     boolean isIdle = assignments.getWriteRate(session.identity.nodeId()) < IDLE_WRITE_RATE;
-    long recentCount =
-        countRecords(
-            sessions,
-            other -> !other.equals(session.service) && other.wasRecentlyDemoted(nowNanos));
-    if (!isIdle && recentCount >= Math.max(2, sessions.size() / 3)) {
+    if (!isIdle && isCauseShared(session, sessions, nowNanos)) {
       return false;
     }
     if (streamPeers(session, assignments)
@@ -176,6 +172,21 @@ final class ImpairmentDetector {
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
                     && !isOnlyBusy(session.identity.nodeId(), evidence, assignments))));
+  }
+
+  /** Returns whether so many brokers were just demoted that the whole cluster is overloaded. */
+  private static boolean isCauseShared(
+      BrokerSession suspect, List<BrokerSession> sessions, long nowNanos) {
+    List<BrokerSession> otherRacks =
+        sessions.stream()
+            .filter(other -> !Objects.equals(other.heartbeat.rack(), suspect.heartbeat.rack()))
+            .toList();
+    long recentCount =
+        countRecords(
+            sessions,
+            other -> !other.equals(suspect.service) && other.wasRecentlyDemoted(nowNanos));
+    return countRecords(otherRacks, other -> other.wasJustDemoted(nowNanos)) >= 2
+        || recentCount >= Math.max(2, sessions.size() / 3);
   }
 
   private static long countRecords(

@@ -73,6 +73,11 @@ final class ServiceRecord {
             && (followedLeaderships || (followsPeerDemotion && !isPeerIdle)));
   }
 
+  boolean wasJustDemoted(long nowNanos) {
+    return nowNanos - demotionNanos < 2 * timing.getStabilizationNanos();
+  }
+
+  /** Returns whether a demotion lasts, or has ended within the hold-down period. */
   boolean wasRecentlyDemoted(long nowNanos) {
     return demoted || nowNanos - demotionEndNanos < 2 * preferredLeaderDelayNanos;
   }

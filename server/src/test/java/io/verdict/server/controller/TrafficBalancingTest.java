@@ -18,6 +18,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three brokers lead 20 partitions each. The test replaces their reports of the traffic. */
 class TrafficBalancingTest {
@@ -105,6 +107,24 @@ class TrafficBalancingTest {
     }
 
     assertThat(demotedIds).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 2"})
+  void demotesThreeBrokersAtOnceOnlyIfTheyShareARack(int nodeIdStep, int expectedCount) {
+    cluster = new ControllerCluster(1, 12);
+    createTopic();
+    reportTraffic(50, 50, 5);
+
+    for (int index = 0; index < 3; index++) {
+      cluster.getNode(FIRST_BROKER_ID + index * nodeIdStep).process.setReportedLoss(30);
+    }
+    reportTraffic(50, 50, 3);
+
+    assertThat(cluster.getMetadata().getImpairments())
+        .hasSize(3)
+        .filteredOn(Impairment::demoted)
+        .hasSize(expectedCount);
   }
 
   private void reportTraffic(long hotRate, long otherRate, int durationSeconds) {
