@@ -117,6 +117,9 @@ a backlog. In one run of 65 nodes on one machine, 36 brokers were demoted for th
 A silence of 1 s and a disk stall of 6 s are failures, which no hold-down delays. So the price is that a second fault in one cell is
 detected as slowly as in ee0c07c. The ranking also avoided a broker in its backoff, which put all 100 leaderships on the third; it no longer does.
 
+When all disks stalled for 4 s, the brokers reported that in turn, and the first ones handed 237 leaderships to peers that were just as stalled. A
+stall now disqualifies a successor from half its timeout on.
+
 The rotation is reproduced only in the simulator. On 9 separate brokers with 7,400 writes/s on one partition, neither version rotated.
 
 ## Saturation is no evidence

@@ -184,11 +184,12 @@ class PartitionLeadershipTest {
     assertThat(sumLeaderEpochs()).isEqualTo(epochSum);
   }
 
-  @Test
-  void movesNothingWhenEveryDiskStalls() {
+  @ParameterizedTest
+  @ValueSource(ints = {1_800, 2_900})
+  void movesNothingWhenEveryDiskStalls(int stallMillis) {
     long epochSum = sumLeaderEpochs();
     scenario.cluster.brokers.forEach(
-        node -> node.disk.stallOperation(DiskOperation.SYNC, ofMillis(1_800)));
+        node -> node.disk.stallOperation(DiskOperation.SYNC, ofMillis(stallMillis)));
     load.measureLatencies(ofSeconds(3));
     assertThat(sumLeaderEpochs()).isEqualTo(epochSum);
   }

@@ -130,6 +130,11 @@ final class BrokerLiveness {
     }
   }
 
+  boolean isDiskStalled(int nodeId) {
+    BrokerSession session = getUpSession(nodeId);
+    return session != null && loop.getActiveNanos() < session.diskStallEndNanos;
+  }
+
   int countUpBrokers() {
     return listUpSessions().size();
   }

@@ -30,6 +30,9 @@ final class BrokerSession {
   long upSinceNanos;
   boolean isHeardByPeers;
 
+  /** Until when its disk counts as stalled. Disks that stall together are reported in turn. */
+  long diskStallEndNanos;
+
   /** The most partitions that this run has been seen to lead, which tells how warm its JVM is. */
   int maxLeaderCount;
 

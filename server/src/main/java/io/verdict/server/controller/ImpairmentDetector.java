@@ -12,6 +12,7 @@ import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.controller.ServiceEvidence.Symptom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -66,6 +67,9 @@ final class ImpairmentDetector {
     session.reportsByLoopIndex.put(
         connection.getPeer().loopIndex(),
         new BrokerSession.ReceivedReport(report, loop.getActiveNanos()));
+    if (report.diskStallNanos() > timing.getDiskTimeoutNanos() / 2) {
+      session.diskStallEndNanos = loop.getActiveNanos() + 2 * timing.getReportIntervalNanos();
+    }
     if (!isEvaluationScheduled && report.peers().stream().anyMatch(PeerMeasurement::silent)) {
       isEvaluationScheduled = true;
       loop.runBeforeFlush(this::evaluateBrokers);
@@ -155,6 +159,9 @@ final class ImpairmentDetector {
         >= sessions.size()) {
       return false;
     }
+    if (cause == Cause.DISK && arePeerDisksStalled(session, assignments)) {
+      return false;
+    }
     if (hasFailed(session, evidence, nowNanos)) {
       return true;
     }
@@ -172,6 +179,11 @@ final class ImpairmentDetector {
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
                     && !isOnlyBusy(session.identity.nodeId(), evidence, assignments))));
+  }
+
+  private boolean arePeerDisksStalled(BrokerSession session, BrokerAssignments assignments) {
+    Set<Integer> peerIds = assignments.getPeerIds(session.identity.nodeId());
+    return 2 * peerIds.stream().filter(liveness::isDiskStalled).count() > peerIds.size();
   }
 
   /** Returns whether so many brokers were just demoted that the whole cluster is overloaded. */

@@ -201,6 +201,7 @@ final class LeaderSelector {
   private boolean hasHealthyMajority(PartitionMetadata partition) {
     long healthyCount =
         Arrays.stream(partition.replicaNodeIds())
+            .filter(nodeId -> !liveness.isDiskStalled(nodeId))
             .boxed()
             .flatMap(nodeId -> Stream.ofNullable(liveness.getUpSession(nodeId)))
             .filter(BrokerSession::isHealthy)

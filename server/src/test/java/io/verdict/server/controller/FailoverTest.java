@@ -289,6 +289,23 @@ class FailoverTest {
     assertThat(cluster.runUntil(() -> hasFailedOver(cluster))).isLessThan(ofSeconds(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10})
+  void keepsLeadersWhileAllDisksStall(int stallSeconds) {
+    ControllerCluster cluster = startCluster(1);
+    for (int index = 0; index < 6; index++) {
+      cluster
+          .getDisk(FIRST_BROKER_ID + index)
+          .stallFor(ofSeconds(stallSeconds).plusMillis(70L * index));
+    }
+    // New replicas give the disks something to sync.
+    cluster.performOperation(new GrowTopic("orders", 30));
+
+    cluster.simulator.runFor(ofSeconds(stallSeconds + 6));
+
+    assertThat(cluster.getMaxLeaderEpoch()).isEqualTo(1);
+  }
+
   @Test
   void movesLeadershipsBeforeGracefulShutdown() {
     ControllerCluster cluster = startCluster(1);
