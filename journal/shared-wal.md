@@ -62,3 +62,18 @@ Storage alone, one loop, 450-byte entries to uniformly random groups, a sync req
 | The checkpoint does not wait for the WAL | `captureCompletesOnlyOnceTheWalCoversIt`; 60 random seeds still miss it |
 
 All 21 are now caught.
+
+## An overdue checkpoint syncs in parallel
+
+A checkpoint synced its segments in turn, so that a WAL fsync queued behind at most one. But the WAL must hold two checkpoints'
+growth, so a broker with 1,000 segments and 6 ms per fsync cannot take more than 77 MB/s at a 3 GiB heap, and then refuses writes.
+`SegmentSyncer` now uses eight threads once half of the WAL's limit is used, and still one before that.
+
+Three brokers with 1,222 partitions and 400 MiB heaps, which reach that limit on 8 cores, in a closed loop. One pair on each of two machines:
+
+| | Checkouts/s | p99 |
+|---|---|---|
+| In turn | 14,323 and 20,218 | 1,333 and 707 ms |
+| **In parallel when overdue** | 20,599 and 16,637 | 334 and 444 ms |
+
+The first run of each pair had the lower rate, whichever version it was. So these runs show a gain only in the p99.

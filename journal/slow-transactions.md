@@ -124,3 +124,15 @@ which a producer's later transaction committed first. The tables above used one 
 Delaying every overlapping vote once any transaction of the partition is old gave 68-89 ms, but raised the storm's p50/p99
 from 341/563 to 453/772 ms. Doing so only while the partition has a deferred transaction cost nothing in the storm, and is kept.
 
+
+## When every transaction is slow
+
+`workloads/breadth/slow-transactions` keeps each transaction open for 1 s. The deferral delay is capped at 150 ms, so a transaction
+was deferred whenever its successor committed first, even by a millisecond. Its producer's later writes then waited for it.
+Now a transaction that was slow itself counts as blocked only after an eighth of its open time, at most that cap. Fast ones are unaffected.
+
+| 3 brokers on 8 cores, 8,000/s, one run each on one machine | p50 | p99 |
+|---|---|---|
+| 0f093a1, without deferral | 1,040 ms | 1,072 ms |
+| Before | 1,236 ms | 2,384 ms |
+| **After** | 1,051 ms | 1,110 ms |
