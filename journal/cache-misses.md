@@ -62,6 +62,23 @@ CPU, apparently after a false demotion.
 | Direct I/O for segments | writer and checkpoint together took 11.6 µs instead of 10.6. It was not tried on unused memory | no |
 | All writes through the gateway (`max.leader.connections=0`) | none. The producers take 42 µs instead of 59, and the peak was 2 to 30% higher in five pairs | not as the default, since it adds a hop |
 
+## Result
+
+069fcfb against 0f093a1 on that 8-core cluster, one pair on each of four machines, in both orders. It includes every other
+change between them, such as the key write buffer and completions during a pacing wait. Every history check passed. Times are in ms.
+
+| | Version | | | | |
+|---|---|---|---|---|---|
+| Peak: checkouts/s, p99, server CPU | 0f093a1 | 22,701, 291, 204 µs | 29,553, 223, 157 µs | 21,519, 303, 197 µs | 23,051, 278, 205 µs |
+| | 069fcfb | 27,162, 341, 194 µs | 35,305, 317, 148 µs | 26,965, 282, 196 µs | 25,310, 316, 201 µs |
+| 10,000/s: p50 / p99 | 0f093a1 | 35 / 57 | 26 / 101 | 70 / 134 | 77 / 125 |
+| | 069fcfb | 38 / 65 | 46 / 83 | 67 / 146 | 72 / 136 |
+| One serial producer: commit p50 | 0f093a1 | 1.8 | 4.5 | 2.5 | 7.2 |
+| | 069fcfb | 2.2 | 3.4 | 2.8 | 4.2 |
+
+The peak is 10 to 25% higher, but its p99 is worse in three pairs, and server CPU per checkout fell by only 1 to 6%. The rest comes
+from less CPU in the load processes and less idle time. The latencies show no difference above the noise.
+
 ## Wrong guesses
 
 - That a method's share of the profile is what its removal gains. The transaction maps had 7%, and replacing them gained 1%:

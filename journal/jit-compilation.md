@@ -32,7 +32,7 @@ The brokers of one cluster ran five variants side by side. Cells are the change 
 
 | Options | | | | |
 |---|---|---|---|---|
-| Previous | 2,310 / 3,119 | 1,929 / 2,800 | NODE4 | 2,204 / 3,109 |
+| Previous | 2,310 / 3,119 | 1,929 / 2,800 | 1,832 / 2,654 | 2,204 / 3,109 |
 | **No uncommon traps and no type speculation** | 1,231 / 1,764 | 1,428 / 2,011 | 1,160 / 1,633 | 1,975 / 2,800 |
 | The same, with less inlining (80, 600, 7) | 1,620 / 2,124 | 1,177 / 1,599 | 1,312 / 1,638 | 1,825 / 2,517 |
 

@@ -77,3 +77,19 @@ Three brokers with 1,222 partitions and 400 MiB heaps, which reach that limit on
 | **In parallel when overdue** | 20,599 and 16,637 | 334 and 444 ms |
 
 The first run of each pair had the lower rate, whichever version it was. So these runs show a gain only in the p99.
+
+## Many nodes on one slow disk
+
+One stand-in run collapsed with 36 demotions for disk stalls. To see whether storage sustains such a collapse, a quarter of the
+stand-in ran at 8,000/s while its shared disk was capped for 30 s. It already had the bound on those demotions (3547064). Uncapped, it
+makes 5,000 to 13,000 writes and 80 to 110 MiB a second, so the whole stand-in needs about a third of this disk's 1.5 GB/s.
+
+| Cap, one run each | Commits/s under it | Demotions for the disk | Failed checkouts |
+|---|---|---|---|
+| 2,000 operations/s | all, at a p99 of up to 745 ms | 0 | 0 |
+| 300 operations/s | 1,000–7,500 | 6 | 542 |
+| 60 MiB/s | 2,500–5,800 | 2 | 4 |
+| 15 MiB/s | 200–7,200 | 9 | 6,251 |
+
+The rate follows the disk, the excess is refused, and the backlog was gone within about 15 s of the cap's end. Every history check passed. The
+last two machines were slow, and had a backlog from the warm-up. What slowed the disk in the stand-in's run is unknown.
