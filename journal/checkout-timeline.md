@@ -65,4 +65,4 @@ With the same load per broker, 15 brokers had a median of 29 ms.
 | Reno instead of BBR, with `MaxTenuringThreshold=1` | 91 / 277 ms in a run with much stolen time; no sign of a gain. Collections still took 10 to 30 ms, every 20 s or so | no |
 | Compiler threads at nice 10, less inlining, no uncommon traps | one pair: the warm-up's worst second fell from 1,032 to 692 ms, but both had 69 / 164 ms afterwards, and similar failovers | no |
 
-Waking a pacing loop for a finished fsync or key lookup might save three waits per checkout on the stand-in, about 10 ms. It was not measured.
+[Packets and hops](packets.md) continues these experiments.

@@ -43,7 +43,7 @@ One loop that echoes 15,000 small messages a second, with the first design:
 
 Pacing gains most between nodes, where messages share a connection. With many client connections each message still costs its own read and write.
 
-## A node on its own machine waits at most 1 ms
+## A node on its own machine waits only briefly
 
 On separate virtual machines a late wake-up means that the host or the network stack has the processor. A longer interval
 frees little there, and [the timeline](checkout-timeline.md) bounded its cost at 8 to 17 ms per checkout. Two earlier
@@ -57,6 +57,22 @@ within one run, on the nodes and the load alike. Each figure is the median of 10
 | 60 brokers, every write through a gateway | 64.3 / 133 | 62.7 / 113 | up to 2 ms: 61.4 / 142 |
 | the same with Reno, and more stolen time | 91.4 / 172 | 85.5 / 164 | up to 3 ms, by load too: 88.1 / 172 |
 
-A node keeps the 30 ms if it listens on a loopback address, since its peers then share its processors. Clients keep their 4 ms.
+A broker's limit has since become 3 ms, because 1 ms was part of a rise in server CPU ([packets.md](packets.md)). A controller's stays 1 ms,
+since a checkout waits for its loops five times. A node keeps the 30 ms if it listens on a loopback address, since its peers then share its processors. Clients keep their 4 ms.
 On one machine the contention factor hardly matters, presumably because the interval settles by itself: the stand-in gave
 69 / 91, 65 / 89, 67 / 107 and 67 / 107 ms with factors of 15, 8, 4 and 2.
+
+## A finished fsync or key lookup ends a long wait
+
+Each is a whole batch, so waiting merges it with nothing. With `executeUrgently` the loop runs it and flushes, but reads no socket.
+The variants alternated every 4 s within each run, on 8 cores at 10,000/s. Checkout p50 in ms; the servers' cores.
+
+| Setup | No wake-up | On the controllers | **On all nodes** | Controllers limited to 1 ms instead |
+|---|---|---|---|---|
+| 15 brokers | 39.6 | 31.1 | | 36.0 |
+| the same on a contended host | 157; 5.21 | 140; 5.30 | 124; 5.34 | |
+| 3 brokers with two loops each | 73.3; 4.58 | 60.7; 4.68 | 55.8; 4.69 | |
+
+A lower limit for the controllers mostly lengthens the brokers' intervals. On separate machines, with intervals of 1 and 2 ms, the wake-up
+saved only 0.4 of 28.4 ms. It cost the brokers 5% more CPU and 6% more packets, because responses no longer left with the appends.
+So only a wait above 2.5 ms is interrupted.

@@ -16,8 +16,8 @@ public interface EventLoop extends Clock, Executor {
   void execute(Runnable task);
 
   /**
-   * As {@link #execute}, but without waiting while a busy loop lets events accumulate. It is for
-   * the completion of a whole batch, such as an fsync, which a wait would merge with nothing.
+   * As {@link #execute}, but without a long wait while a busy loop lets events accumulate. It is
+   * for the completion of a whole batch, such as an fsync, which a wait would merge with nothing.
    */
   default void executeUrgently(Runnable task) {
     execute(task);

@@ -40,6 +40,9 @@ public final class NettyLoop implements EventLoop {
    */
   private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Interrupting a shorter pacing wait costs more packets than it saves time. */
+  private static final long MAX_URGENT_DELAY_NANOS = 2_500_000;
+
   @SuppressWarnings("UnnecessaryLambda") // Compared by identity.
   private static final Runnable END_OF_BATCH = () -> {};
 
@@ -62,7 +65,7 @@ public final class NettyLoop implements EventLoop {
   private boolean stopRequested;
 
   // Each side sets its flag before it reads the other's, so no wake-up is lost.
-  private volatile boolean isPacing;
+  private volatile boolean needsUnpark;
   private volatile boolean hasUrgentTask;
 
   /** Once set, no task or handler runs and nothing more is flushed. */
@@ -122,7 +125,7 @@ public final class NettyLoop implements EventLoop {
   public void executeUrgently(Runnable task) {
     execute(task);
     hasUrgentTask = true;
-    if (isPacing) {
+    if (needsUnpark) {
       LockSupport.unpark(thread);
     }
   }
@@ -274,28 +277,29 @@ public final class NettyLoop implements EventLoop {
     long endNanos = getMonotonicNanos();
     pacer.recordEvents(Math.max(ioEventCount, receivedMessageCount) + taskCount, endNanos);
     long waitNanos = pacer.getWaitNanos(endNanos - startNanos);
-    Tracer.recordPacing(waitNanos > 0 ? waitUntil(endNanos + waitNanos) - endNanos : 0);
+    Tracer.recordPacing(waitNanos > 0 ? waitForNextIteration(endNanos, waitNanos) : 0);
   }
 
-  /** Parks, outside epoll, and wakes only for urgent tasks. Returns the time at which it ends. */
-  private long waitUntil(long deadlineNanos) {
-    long nowNanos = getMonotonicNanos();
-    do {
-      isPacing = true;
-      if (!hasUrgentTask) {
-        LockSupport.parkNanos(Math.max(1, deadlineNanos - nowNanos));
+  /** Parks outside epoll, so that no I/O wakes this thread. Returns the duration of the wait. */
+  private long waitForNextIteration(long startNanos, long waitNanos) {
+    boolean runsUrgentTasks = waitNanos > MAX_URGENT_DELAY_NANOS;
+    long elapsedNanos = 0;
+    while (elapsedNanos < waitNanos) {
+      needsUnpark = runsUrgentTasks;
+      if (!(runsUrgentTasks && hasUrgentTask)) {
+        LockSupport.parkNanos(waitNanos - elapsedNanos);
       }
-      isPacing = false;
-      nowNanos = getMonotonicNanos();
-      if (nowNanos >= deadlineNanos) {
-        pacer.recordWakeUpDelay(nowNanos - deadlineNanos);
-      } else if (hasUrgentTask) {
+      needsUnpark = false;
+      elapsedNanos = getMonotonicNanos() - startNanos;
+      if (elapsedNanos >= waitNanos) {
+        pacer.recordWakeUpDelay(elapsedNanos - waitNanos);
+      } else if (runsUrgentTasks && hasUrgentTask) {
         Tracer.recordPacing(0);
-        pacer.recordEvents(runTasksAndFlush(), nowNanos);
-        nowNanos = getMonotonicNanos();
+        pacer.recordEvents(runTasksAndFlush(), startNanos + elapsedNanos);
+        elapsedNanos = getMonotonicNanos() - startNanos;
       }
-    } while (nowNanos < deadlineNanos);
-    return nowNanos;
+    }
+    return elapsedNanos;
   }
 
   /** Returns the number of submitted tasks that ran. */

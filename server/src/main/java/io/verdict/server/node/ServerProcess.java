@@ -132,7 +132,7 @@ public final class ServerProcess {
    */
   private static Duration getMaxPacingInterval(NodeConfig config) throws IOException {
     boolean sharesMachine = InetAddress.getByName(config.listener().host()).isLoopbackAddress();
-    int ownMachineMillis = config.roles().contains(Role.CONTROLLER) ? 1 : 2;
+    int ownMachineMillis = config.roles().contains(Role.CONTROLLER) ? 1 : 3;
     return Duration.ofMillis(sharesMachine ? 30 : ownMachineMillis);
   }
 
