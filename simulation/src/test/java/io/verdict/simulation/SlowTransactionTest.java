@@ -257,6 +257,7 @@ class SlowTransactionTest {
     dropFilter = (target, message) -> isWriteOf(unanswered, message);
     scenario.deposeLeaders();
 
+    scenario.waitUntil(ofSeconds(1), outcome::isDone);
     assertThat(awaitOffset(outcome)).isEqualTo(3);
     assertThat(awaitOffset(resentOutcome)).isEqualTo(4);
   }
