@@ -17,6 +17,10 @@ when a packet reached the socket. The network and a node's queue in front of it 
 
 In one pair of 20 s runs at 40,000/s, the median was 69 ms without sampling and 70 ms with it, at 729 and 730 µs of server CPU.
 
+Two probes were wrong at first. A record counted as readable only once a consumer watched its partition, so an absent consumer appeared as
+"earlier transactions". A deferred record was followed at its old offset, so its copy appeared as "fetch response". The timelines of failovers in
+[fault-isolation-results.md](fault-isolation-results.md) that were taken at fcfbb00 overstate both.
+
 ## What it showed
 
 60 brokers on separate machines at 40,000/s, consumers without a poll interval, one run each. Milliseconds at the median / in the slowest 1%.

@@ -26,6 +26,21 @@ A deposed leader has a shorter log, and `OFFSET_OUT_OF_RANGE` from it would rese
 
 With a broker stopped for 4 s, leaders moved in 1 s, but the stock consumer delivered nothing from its partitions until it resumed: a fetch without an answer gives no reason to refresh metadata. A response cannot name partitions outside its session. So every other broker now reports one retriable error per topic. With one of 6 brokers stopped for 8 s and 2 consumers, the longest checkout was 1.36 s (one run). The Java client can still send a metadata request that its backoff timer starts to the paused broker, and then waits for `request.timeout.ms` ([placement-and-failover.md](placement-and-failover.md)).
 
+### A killed broker, and a silent rack
+
+From the source and the logs of the Java client 4.4. After a metadata answer without a new leader epoch, it waits 100 ms, doubling up to 1 s,
+before it asks again. A request that is due goes to a broker without a fetch in flight, which is the one that has just answered. A request
+that the backoff has delayed goes to a random listed broker, silent or not.
+
+| Case | Cause | Change | Result |
+|---|---|---|---|
+| Kill | The consumer asks before the successors are appointed. Under the storm it learned of them after 170 to 370 ms, and its second request waited up to 200 ms. | `FailoverQueue` holds the answer. It needs a connection between the two brokers. | Tested in the simulator; not measured by itself |
+| Silent rack | Its brokers were demoted over 55 to 65 ms, so a second request was delayed, and could go to a silent broker for 30 s. | Two demotions within 10 ms delay the notification by 100 ms. A rack of only a few brokers can still miss that. | 27 brokers on one machine, a group of 8, a 6 s pause, alternating: longest checkout 6,816 and 6,750 ms before, 885 and 803 ms after |
+| All of a consumer's brokers are silent | No live broker has a connection to it. | None is possible on the server. | 2 of 8 consumers stalled for the whole 8 s pause. `bench` assigns consecutive brokers, so the rack layout decides this |
+
+Omitting leader epochs would reset the backoff, and save the round trip of OffsetForLeaderEpoch. It was not built, because clients would lose
+their protection from stale metadata, and would not notice the data that a recovery lost.
+
 ## Transactions
 
 A Produce request has no timeout and no room for our epoch. The options were a lookup at the coordinator for each producer, or packing producer id (32 bits), epoch (21) and timeout (10, in seconds) into Kafka's producer id. Packing leaves brokers without state: any broker answers any EndTxn from the log. Kafka's 15-bit epoch is the sequence. Rollover, and recovery from an epoch that was closed as idle, are the same compare-and-set reopen. Its request id is the old producer id, so a retry gets the same successor.
