@@ -15,8 +15,11 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class AdmissionController {
   static final int[] NO_DESTINATIONS = {};
 
-  /** The most by which one response moves a limit. A larger step oscillates. */
+  /** The most by which a response moves a limit towards the target. A larger step oscillates. */
   private static final double MAX_LIMIT_STEP = 0.5;
+
+  /** What each slow response takes from the producer's limit, so that they stay rare. */
+  private static final double TAIL_PENALTY = 4;
 
   private static final double ATTRIBUTION_FRACTION = 0.7;
   private static final int MIN_SLOW_RESPONSE_COUNT = 8;
@@ -148,6 +151,7 @@ final class AdmissionController {
     // With this bound, the mean exceeds the target only if most calls are slow.
     producerWindow.updateMean(Math.min(responseNanos, 2 * targetNanos), targetNanos);
     if (responseNanos > thresholdNanos) {
+      moveLimit(producerWindow, -TAIL_PENALTY);
       recordSlowResponse(producerWindow, nowNanos);
     }
 
@@ -221,6 +225,10 @@ final class AdmissionController {
     }
     double step =
         MAX_LIMIT_STEP * Math.max(-1, 1 - (double) responseNanos / getTargetNanos(nowNanos));
+    moveLimit(window, step);
+  }
+
+  private static void moveLimit(Window window, double step) {
     // Until the calls have fallen to the limit, the previous decrease has had no effect.
     if (step > 0 || window.callCount <= window.limit + 1) {
       window.limit = Math.max(window.minLimit, window.limit + step);

@@ -467,7 +467,17 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   /** Meanwhile, a call that expires reports the commit without offsets. */
   private void confirmPositions(Transaction transaction, Decision decision) {
     finishTransaction(transaction);
-    positions.locatePositions(transaction, () -> applyDecision(transaction, decision));
+    long startNanos = loop.getMonotonicNanos();
+    positions.locatePositions(
+        transaction,
+        () -> {
+          CommitCall call = transaction.getCommitCall();
+          if (call != null) {
+            call.recordResponseTime(
+                call.getMaxResponseNanos() + loop.getMonotonicNanos() - startNanos);
+          }
+          applyDecision(transaction, decision);
+        });
     transaction.setOutcome(
         new Committed(transaction.getHandle(), false, 1, transaction.progress.getPositions()));
   }
