@@ -1,4 +1,5 @@
 package io.verdict.client;
+import io.verdict.protocol.net.Address;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -183,6 +184,19 @@ class TransactionTest extends SimulatedClientFixture {
     runForMillis(10);
 
     assertThatThrownBy(producer::beginTransaction).hasMessageContaining("no quorum");
+  }
+
+  @Test
+  void opensThroughAnotherBootstrapServerIfItsOnlyBrokerShowsNoQuorum() {
+    cluster.hasQuorum = false;
+    new ScriptedCluster(simulator.startProcess("other", 1), new Address("other", 9092));
+
+    // Each producer starts at a random one of them.
+    for (int count = 0; count < 8; count++) {
+      var opened = openProducerAsync(Map.of("bootstrap.servers", "server:9092,other:9092"));
+      runForMillis(500);
+      assertThat(opened).isCompleted();
+    }
   }
 
   @Test
