@@ -137,4 +137,4 @@ Single runs of `failures` on the stand-in, on another 32-core machine.
 
 Two mechanisms are suspect. While 65 JVMs compile, pauses pass for faults, and each demotion or detour adds resends and cold code.
 And `AdmissionController` freezes its baseline while a limit is in force, so the storm's longer round trips count as a queue.
-Neither was confirmed.
+The second was confirmed later; see [overload.md](overload.md#fixed-targets-and-a-floor) and [resends.md](resends.md).

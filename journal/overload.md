@@ -144,3 +144,53 @@ Single runs of 14c755e, except the last row, which is of 64b749a:
 The stand-in fell behind when the storm began, 10 s before the first failure, and was draining that backlog for most of the run. Whether
 its processors or the limits' old baseline caused that was not determined. On a machine shared with other work, an overload took about
 15 s to settle, with calls of up to 9 s, when a slow answer counted only for the one slowest destination.
+
+## Fixed targets and a floor
+
+Per-second counters in the client confirmed that the limits above throttled a cluster that had no queue of theirs. With 3 controllers and 15 brokers on one
+8-core machine, `failures` at 10,000/s stayed at 6,000 to 9,000/s for 40 s, with 70,000 refusals per second. On a saturated machine the latency
+hardly depends on the rate, so every limit fell towards its minimum of 2, and the application's retries kept it in force.
+
+Unless stated, figures are from that setup, in single runs on machines of unequal speed. Later builds also contain the servers' changes of the same day,
+so **no row is the gain of one change**.
+
+| Design | Checkout p99 in seconds | Refusals |
+|---|---|---|
+| ee0c07c: 64 calls, then 1.5 s by Little's law | 2.1, 2.4, 2.5 | 1,000 to 17,000 |
+| A limit per destination, 300 ms above a baseline | 7.2, 11.7 | 0.4 and 1.1 million |
+| The same with the [resend budget](resends.md) | 2.0, and once failed checkouts | 34,000 and 2.3 million |
+| **Failed:** fixed targets, and a limit of at least 32 for the whole producer | 11.8, and once 3,500 commits/s at shard limits of 2 | 0.7 and 2.8 million |
+| A floor of 64, and destinations judged by their excess over the fastest calls | 2.9; twice the cold ramp's backlog never drained | 0; 2.3 and 3.0 million |
+| With [fewer detours and gateway changes](resends.md#cold-starts) | 2.0, 2.7, 3.0 | 0 |
+| **Final** | 1.27, 1.31, 1.32, 1.82 | 0 |
+
+No baseline is estimated any more, because a client cannot tell a longer path from a queue. It can tell whether its own demand rose.
+`SurgeDetector` selects a target of 550 ms if it did, and otherwise 1,550 ms for 30 s, so that a failover refuses nothing. A wrong choice costs little,
+since 64 calls carry a producer's normal 67 per second at 0.95 s each. Without any response for 4 s the limit starts at once: later calls would only time out.
+
+On the stand-in at 40,000/s, in the order of the runs:
+
+| Commit | p50 | p99 | p99.9 | Refusals | Worst p99 at the storm's onset |
+|---|---|---|---|---|---|
+| 0f093a1 | 502 | 2,281 | 2,603 | 13,310 | 6,357 |
+| 9201c45 | 431 | 1,251 | 1,736 | 0 | 995 |
+| 0f093a1 | 497 | 2,085 | 2,318 | 17,970 | 7,307 |
+| 9201c45 | 7,434 | ∞ | ∞ | 11.3 million | ∞ |
+
+**The last run collapsed and failed its check:** 36 brokers were demoted for their disks, 47,166 checkouts failed, and 307 calls returned late, one after
+10.2 s. Its logs were not kept, so its trigger is unknown. [resends.md](resends.md#long-stalls) has the client's amplification, which was fixed afterwards. The
+fix was measured only at a quarter of the size.
+
+### Overload
+
+9201c45 on the compact setup committed 96,889/s of a peak of 101,226/s, but with a commit p50 of 1.1 s, a p99 of 9.1 s and 24,904 `UNKNOWN`. Three causes are inferred.
+Brokers refused writes while their checkpoints lagged. The queue grew so slowly that the surge was forgotten. And one fast response kept the producer's limit from starting.
+All three were changed; **the compact run was not repeated**. With 3 brokers on 8 cores and 44,000/s offered, on the same four machines:
+
+| Design | Commits/s | Commit p50 | p99 |
+|---|---|---|---|
+| The limit follows the mean response time | 23,700 to 29,900 | 520 to 541 | 1,252 to 1,516 |
+| **Chosen:** it also counts the wait for final offsets, and falls by 4 for each slow call | 25,300 to 28,100 | 401 to 426 | 1,122 to 1,188 |
+
+That still misses 1 s. By Little's law the limit is then near its floor. About a tenth of the commits are marked by deferrals, and wait in the brokers' queue a second time
+for their offsets. Three other control laws, tried in turn within one run, could not be told apart from the checkpoint stalls of that build.

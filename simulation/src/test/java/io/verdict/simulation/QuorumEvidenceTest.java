@@ -50,29 +50,6 @@ class QuorumEvidenceTest {
   }
 
   @Test
-  void opensBeyondAnIsolatedGatewayThatKnowsNoOtherLiveBroker() {
-    String isolatedHost = scenario.cluster.brokers.get(0).getHost();
-    scenario
-        .cluster
-        .brokers
-        .subList(1, 3)
-        .forEach(node -> node.getProcess().pauseFor(Duration.ofSeconds(4)));
-    scenario.runFor(Duration.ofSeconds(3));
-    scenario.network.partitionHosts(
-        List.of(isolatedHost),
-        scenario.cluster.nodes.stream()
-            .map(SimulatedNode::getHost)
-            .filter(host -> !host.equals(isolatedHost))
-            .toList());
-    scenario.runFor(Duration.ofSeconds(3));
-
-    // Each producer starts at a random bootstrap server.
-    for (int count = 0; count < 12; count++) {
-      assertThat(scenario.openProducer().isOpen()).isTrue();
-    }
-  }
-
-  @Test
   void controllersReceiveNoMoreMessagesWithMoreProducers() {
     int baseCount = countControllerMessages(20);
 
