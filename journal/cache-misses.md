@@ -75,6 +75,8 @@ change between them, such as the key write buffer and completions during a pacin
 | | 069fcfb | 38 / 65 | 46 / 83 | 67 / 146 | 72 / 136 |
 | One serial producer: commit p50 | 0f093a1 | 1.8 | 4.5 | 2.5 | 7.2 |
 | | 069fcfb | 2.2 | 3.4 | 2.8 | 4.2 |
+| 15 brokers at 10,000/s: p50 / p99, server CPU | 0f093a1 | 54 / 103, 427 µs | 53 / 89, 427 µs | 133 / 197, 415 µs | 116 / 173, 455 µs |
+| | ddb81ad | 89 / 174, 451 µs | 41 / 71, 491 µs | 81 / 146, 439 µs | 103 / 217, 451 µs |
 
 The peak is 10 to 25% higher, but its p99 is worse in three pairs, and server CPU per checkout fell by only 1 to 6%. The rest comes
 from less CPU in the load processes and less idle time. The latencies show no difference above the noise.

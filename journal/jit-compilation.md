@@ -61,7 +61,17 @@ since the lower one did not help its cold start.
 | ... or both compilers at nice 8 | 4 | 0.23–1.7 | 4.0–6.5 |
 | ... or C2 at idle priority | 4 | 0.29–3.0 | 5.1–7.4 |
 
-The cold start is now about that of the release. No option beats the differences between machines, except C1 alone. That
+The final options at ddb81ad, against the release, one pair on each of four machines. Cells are p50 / p99 in seconds.
+
+| | | | | |
+|---|---|---|---|---|
+| 0f093a1 | 0.30 / 4.1 | 0.25 / 3.8 | 1.6 / 8.2 | 1.3 / 7.9 |
+| ddb81ad | 0.56 / 5.8 | 0.37 / 5.2 | 6.4 / 11.6 | 3.9 / 8.1 |
+
+**The cold start is worse than the release's in all four pairs.** Less inlining would probably close that gap, but its 7% of a warm loop
+is capacity that the stand-in needs under failures.
+
+No option beats the differences between machines, except C1 alone. That
 costs too much later, so it suits only a short-lived cluster (`VERDICT_SERVER_JAVA_OPTS=-XX:TieredStopAtLevel=1`).
 
 **Wrong guess:** that an AOT cache would help. It stores classes and profiles but no compiled code, so each JVM still compiles everything.

@@ -5,6 +5,8 @@ load machine that sent 200 ms late raised the median of *all* checkouts from 68 
 median hardly moved. [The architecture](../docs/architecture.md#slow-transactions) describes the result. Figures marked
 *estimate* are arithmetic; those options were not built. [Aborting the blocker](abort-the-blocker.md) is the alternative.
 
+[A later study](waiting-for-earlier-transactions.md) removed the delayed votes, and bounded the transactions that readers cannot pass.
+
 "Simulated" figures are single runs of the deterministic simulator, in which computation is free: 5 controllers,
 15 brokers, 501 partitions, 150 producers, 10,000 checkouts/s with a Zipf stock key, and 0.3-2.5 ms per message. They cover
 the checkouts of the second after a fault, or of 10 s under the storm. The calm p50/p99 is 19-21/29-32 ms, with or without deferral.
