@@ -66,9 +66,6 @@ public final class RecordCommand implements Callable<Integer> {
   @Option(names = "--http-url", split = ",", description = "The nodes that get HTTP commits.")
   private List<URI> httpUrls = new ArrayList<>();
 
-  @Option(names = "--skip-end-offsets", description = "For nodes of release 0.1.1 or earlier.")
-  private boolean skipsEndOffsets;
-
   @Option(names = "--compact", description = "Compact the first topic continually.")
   private boolean isCompacted;
 
@@ -193,9 +190,7 @@ public final class RecordCommand implements Callable<Integer> {
   private void startReaders(Run run, HistoryFile history, long endMicros) {
     TopicReader reader = new TopicReader(bootstrapServers, run, Reader.LIVE, history);
     startTask(() -> reader.readUntilTime(endMicros));
-    if (!skipsEndOffsets) {
-      startTask(() -> reader.queryEndOffsetsUntilTime(loadEndMicros));
-    }
+    startTask(() -> reader.queryEndOffsetsUntilTime(loadEndMicros));
     for (int index = 0; index < COPIER_COUNT; index++) {
       startTask(() -> new TopicCopier(bootstrapServers, run).copyUntilTime(endMicros));
     }

@@ -4,6 +4,7 @@ import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,13 @@ public sealed interface StateRecord {
 
   /** Notes that every shard has committed this shard's epoch changes up to {@code lastNumber}. */
   @Tag(8)
-  record CompletePropagation(long lastNumber, long[] logTimesMillis) implements StateRecord {}
+  record CompletePropagation(long lastNumber, long[] logTimesMillis) implements StateRecord {
+    @Override
+    public String toString() {
+      return "CompletePropagation[lastNumber=%s, logTimesMillis=%s]"
+          .formatted(lastNumber, Arrays.toString(logTimesMillis));
+    }
+  }
 
   /** Restarts a producer's idle timeout. */
   @Tag(9)
