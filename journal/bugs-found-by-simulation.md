@@ -145,7 +145,7 @@ The first long run with gateways, deferrals, demotion, Kafka-protocol clients an
 | 9212187 | one call returns `UNKNOWN` after 0.8 s | the isolated node was still the relay of another broker, which was then declared down | [fixed](link-routing.md#false-failures-and-a-silent-relay) |
 | 9032712, 9092106, 9133966, 9153858 | a call is admitted 2.403 to 2.412 s after the quorum's loss | The manual counts 2.4 s from the last confirmation, which can arrive after the loss; the check counts from the loss. The evidence now expires one round trip earlier | fixed, `TransactionTest`; not replayed |
 | 9153805 | a reader waits over 10 s for an open transaction after the faults | The check's error: it took a paused producer's queued attempts for returned calls, so an abandoned transaction began during the 10 s | the check now waits for them |
-| 9176224 | a Kafka producer does not commit within 20 s while one process is slow | A slow leader's successor became slow for a reason of its own. `HandoverPolicy` took that for load, and left it the groups for up to a minute. An open then outlasted the client's request timeout of 1.3 s | **open** |
+| 9176224 | a Kafka producer does not commit within 20 s while one process is slow | A slow leader's successor became slow for a reason of its own. `HandoverPolicy` took that for load, and left it the groups for up to a minute. An open then outlasted the client's request timeout of 1.3 s | fixed: the first slow successor is demoted too |
 | 9057441 | `EXPIRED_COMMIT` | The check's error: it counts from the client's begin, and this stock transaction's first write was accepted 22 s later | it counts from the first stored write |
 
 The three stall seeds and 9234444 pass on fcfbb00 with only their fixes applied. The wrong offset appeared once in 129,000
@@ -198,6 +198,7 @@ Votes, deferrals and their evidence, restores, HTTP commits and compaction were 
 - A controller that ran for 8 ms between two samples was recorded as certainly down (15219).
 - The only producer was paused or isolated for all 10 minutes (25351016).
 - A replica was removed, deleted and made a voter again between two samples. Followers now apply late, so it looked like a deleted voter (28360794).
+- The timer of a stall that had ended early removed the record of a later, equal one, which hid the loss of a quorum (33230036).
 - The request that ended a drain overtook the one that started it (2320).
 
 ## Choices

@@ -15,16 +15,18 @@ final class ActiveFaults {
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final List<Fault> faults = new ArrayList<>();
+  private int nextFaultId;
   private long disruptionStartNanos = NONE;
   private long quorumLossStartNanos = NONE;
 
   /**
    * One fault.
    *
+   * @param id keeps the timer of an ended fault from ending an equal one
    * @param impairedNodes the nodes without which the others work normally
    * @param apply is repeated after the links are healed because another fault has ended
    */
-  private record Fault(List<SimulatedNode> impairedNodes, Runnable apply, Runnable undo) {}
+  private record Fault(int id, List<SimulatedNode> impairedNodes, Runnable apply, Runnable undo) {}
 
   ActiveFaults(RunContext context, SimulatedCluster cluster) {
     this.context = context;
@@ -34,16 +36,16 @@ final class ActiveFaults {
 
   /** Runs {@code undo} after {@code duration}, or when all faults end. */
   void addFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable undo) {
-    startFault(duration, new Fault(impairedNodes, () -> {}, undo));
+    startFault(duration, new Fault(nextFaultId++, impairedNodes, () -> {}, undo));
   }
 
   void addLinkFault(Duration duration, List<SimulatedNode> impairedNodes, Runnable apply) {
-    startFault(duration, new Fault(impairedNodes, apply, () -> {}));
+    startFault(duration, new Fault(nextFaultId++, impairedNodes, apply, () -> {}));
   }
 
   /** Adds a fault that may delay any message. */
   void addDelayFault(Duration duration, Runnable undo) {
-    startFault(duration, new Fault(cluster.nodes, () -> {}, undo));
+    startFault(duration, new Fault(nextFaultId++, cluster.nodes, () -> {}, undo));
   }
 
   private void startFault(Duration duration, Fault fault) {
