@@ -193,9 +193,11 @@ Other faults on that cluster, one run each, with a calm p99 of 75 to 105 ms:
 | A site with two controllers is cut off, 20 ms from the others: longest | | 863 |
 | `elections`: p99 | | 611 |
 | p50 / p99 with a throttled controller; stalled controller reads; a flapping broker | | 43 / 83; 38 / 73; 40 / 86 |
-| `failures` at 11,000/s with a hot key: p99 | 1,268 | **1,445** |
+| `failures` at 11,000/s with a hot key: p99 of each run | 1,268, 2,390 | 1,445, 1,140, 1,286 |
+| All brokers' disks stall for 4 s: leaderships moved | | 0 |
 
-"Before" already had the hold-down, except in the last row. There, 675 and 737 ms of the slowest checkouts were waits behind earlier transactions.
+"Before" already had the hold-down, except in the last row. The last two runs there also bound the work of deferrals. In the three
+runs after, 451 to 737 ms of the slowest checkouts were waits behind earlier transactions.
 
 An appointee now fetches entries together with its fence, and a new leader resends its uncommitted entries instead of probing. Each saves a round trip
 when the two logs differ. In the simulated storm the mean time from the fence to serving fell from 175 to 146 ms.
