@@ -8,9 +8,12 @@ import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
 import io.verdict.client.TransactionStatus;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.GatewayMessage.RelayRequest;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.testkit.history.Event;
 import java.util.ArrayList;
@@ -109,6 +112,29 @@ class RelayTest {
     assertThat(attempts)
         .extracting(CheckoutAttempt::getProducerResult)
         .containsOnly(Event.Result.COMMITTED);
+  }
+
+  @Test
+  void theProducerLearnsOfADemotionWithoutItsText() {
+    SimulatedNode relay = findRelay();
+    relay.getProcess().pauseFor(ofSeconds(10));
+    scenario.runFor(ofMillis(600));
+    assertThat(
+            messages.stream()
+                .filter(sent -> sent.target().equals(producer.process.getHost()))
+                .map(SentMessage::message)
+                .filter(MetadataUpdate.class::isInstance)
+                .flatMap(
+                    update ->
+                        MetadataDelta.CODEC
+                            .decode(((MetadataUpdate) update).delta())
+                            .changes()
+                            .stream()))
+        .contains(
+            new MetadataDelta.SetImpairments(
+                List.of(
+                    new Impairment(
+                        relay.config.nodeId(), Impairment.Cause.UNRESPONSIVE, true, ""))));
   }
 
   private SimulatedNode findRelay() {

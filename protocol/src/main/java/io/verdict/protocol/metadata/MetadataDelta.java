@@ -25,6 +25,14 @@ public record MetadataDelta(List<Change> changes) {
         changes.stream().filter(change -> change.getMinVersion() <= wireVersion).toList());
   }
 
+  /** Returns this delta without the operator's texts, which are most of a list of impairments. */
+  public MetadataDelta omitImpairmentDetails() {
+    return new MetadataDelta(
+        changes.stream()
+            .map(change -> change instanceof SetImpairments set ? set.omitDetails() : change)
+            .toList());
+  }
+
   /** One change. */
   public sealed interface Change {
     /** Returns the first of {@link Versions} that has this change. Older clients do not get it. */
@@ -80,6 +88,13 @@ public record MetadataDelta(List<Change> changes) {
   /** Replaces the list of impaired brokers. */
   @Tag(15)
   public record SetImpairments(List<Impairment> impairments) implements Change {
+    private SetImpairments omitDetails() {
+      return new SetImpairments(
+          impairments.stream()
+              .map(each -> new Impairment(each.nodeId(), each.cause(), each.demoted(), ""))
+              .toList());
+    }
+
     @Override
     public int getMinVersion() {
       return Versions.V2;

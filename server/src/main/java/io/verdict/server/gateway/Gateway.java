@@ -103,7 +103,8 @@ public final class Gateway implements ClusterView.Listener {
     if (baseVersion == 0 || producers.isEmpty()) {
       feed.discardDeltas();
     } else {
-      feed.addDelta(baseVersion, delta);
+      // Every producer gets each delta twice, and a saturated cluster has many impairments.
+      feed.addDelta(baseVersion, delta.omitImpairmentDetails());
     }
     feed.publishUpdates();
   }
