@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -96,19 +99,21 @@ final class DiskChanges {
   /** Inverts one byte of each matching file, at the offset given for its size. */
   private void corruptFiles(String directory, String suffix, LongUnaryOperator offsetForSize)
       throws IOException {
-    int fileCount = 0;
+    // A store's checkpoint has hard links, and a second inversion would undo the first.
+    Set<Object> fileKeys = new HashSet<>();
     for (Path path : listTree(disk.getRoot().resolve(directory))) {
-      if (path.toString().endsWith(suffix) && Files.size(path) > HEAD_OFFSET) {
+      if (path.toString().endsWith(suffix)
+          && Files.size(path) > HEAD_OFFSET
+          && fileKeys.add(Files.readAttributes(path, BasicFileAttributes.class).fileKey())) {
         try (Disk.File file = disk.openFile(disk.getRoot().relativize(path).toString())) {
           long offset = offsetForSize.applyAsLong(file.getSize());
           ByteBuffer value = ByteBuffer.allocate(1);
           file.read(value, offset);
           file.write(value.put(0, (byte) ~value.get(0)).flip(), offset);
-          fileCount++;
         }
       }
     }
-    LOG.warn("Damaged {} files in '{}'", fileCount, directory);
+    LOG.warn("Damaged {} files in '{}'", fileKeys.size(), directory);
   }
 
   private static List<Path> listTree(Path root) throws IOException {
