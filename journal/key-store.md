@@ -104,7 +104,9 @@ Three controllers on one disk, with 100 million keys, 100 MiB each, the page cac
 200 ms and a load average near 90, held 40,000 commits/s at a p99 of 316 ms. The two that remained
 after a failure did not (p99 1.5 to 4 s), and the rebuild did not finish within the run's last 2 minutes.
 
-## Rebuild
+## Copying records
+
+This was the only way to rebuild until [files were copied](#copying-files). It remains for lagging replicas and nodes of 0.1.
 
 | Choice | Alternative | Reason |
 |---|---|---|
@@ -132,3 +134,80 @@ A failed source costs a sixteenth of the copy at most. A restart of the rebuildi
 The first rebuild "finished" in 10 s with 15 MB. The preloaded keys were not in the log, and the log
 was still short enough to be replayed from its start. The measurement now forces a copy and checks
 its size.
+
+## Smaller entries
+
+Four million realistic entries of 600 producers, written to one file on a busy machine:
+
+| Compression of 4 KiB blocks | Bytes per key | ns to write one |
+|---|---|---|
+| None | 46.3 | 320 to 610 |
+| LZ4 | 38.6 | 700 |
+| **Zstandard, level 1** | 35.4 | 430 to 710 |
+| Zstandard with a 32 KiB dictionary | 31.1 | 1,180 |
+
+No format changes, since 0.1's RocksDB reads all of these. A dictionary learns the producer ids, so its gain would vanish with many
+producers, and a small cache would reload it for each block. Flushed files and a table's newest tenth stay uncompressed.
+
+## Write buffers
+
+At 50,000 commits/s on one shard, a follower spent 4.6 µs per commit in its store thread, 80% of that in RocksDB's skip list. Every
+controller pays that for every shard: two cores at 400,000/s. Digests are uniform, so a hash table on their leading bits is
+already sorted, and a flush can write it straight into a file.
+
+| CPU per key, in a loop without a cluster | Before | After |
+|---|---|---|
+| Insert, with the digest | 4.4 to 4.7 µs | 0.7 µs |
+| Flush and compaction, in a table of up to 9 million keys | 2.1 to 2.9 µs | 2.9 to 5.0 µs |
+| Lookup, by giving flushed files unpartitioned filters | 9.1 to 9.9 µs | 6.3 to 7.3 µs |
+
+The second row rose because RocksDB places ingested files in empty levels, and then merged and compressed all of that small table
+(312 MB against 408 MB). So the thread that commits wait for gains 3.8 µs, and the machine about half of that. The buffer also
+replaced the one for a full disk. Three stores were written while their disk was filled 95 times; compactions failed and
+resumed, and every eleventh of 18.8 million keys was then read back. No reopening of RocksDB occurred, so that path was not run.
+
+**Wrong guesses about lookups.** A cached, partitioned filter costs about 3 µs per sorted run, mostly in cache misses, and an uncached
+one 6 to 10 µs. `MultiGet` with a status per key, and memory-mapped reads, changed neither beyond the noise. Starting one more
+lookup thread per 200 µs of work took 1.35 cores for about 0.5 cores of reads, so it now takes 1.5 ms.
+
+## Copying files
+
+With 550 million keys on separate 8-core machines, copying records ran at 131 MB/s without load and 48 MB/s with it, even
+with the next chunk scanned ahead. The sources' scans took 1.1 µs per key and the import 0.7 µs. A source that had inherited a third shard
+used 6.3 cores, and the checkout's median rose from 50 to 478 ms. No tuning brings that near a disk's 1.5 GB/s.
+
+| Option | Assessment |
+|---|---|
+| More scanning threads | About 30 cores of the sources per GB/s |
+| Ingest the source's files, range by range | It could resume from any replica, but RocksJava ingests only files that were written for that |
+| **Copy a checkpoint, and replace the store** | Chosen for a replica that has applied nothing. A file is known by a hash of its end, so a new checkpoint's unchanged files are skipped |
+
+The cost is that another source has other files. So a silent source is awaited for as long as the copy has run, up to two
+minutes. The copy starts again if the source stays down, or if the rebuilding node restarts after the shard's leader has changed.
+
+**Bug:** a controller that was down for longer than the log's retention, about ten minutes at 40,000/s, merged the whole store into its
+own. Its request now names its last applied entry; the source skips the tables that had ended by then, and filters the rest.
+
+**Wrong guess:** `DiskRecoveryIT` stopped noticing a damaged store, and the startup verification of the newest files was added for
+that. The cause was the fault injector, which inverted each byte of a hard-linked file twice.
+
+## A billion keys
+
+`scripts/measure-key-store` at 9d11c21: 3 controllers, 6 brokers and the load on one idle 32-core machine, JDK 17, 40,000 checkouts/s,
+256 MiB of key memory against 1.25 GB of filters, and the files dropped from the page cache before the start. Three alternating pairs
+passed their checks. Times are the checkout's p99 in ms.
+
+| | Empty store | A billion keys |
+|---|---|---|
+| Steady, median second | 47, 51, 45 | 58, 89, 69 |
+| Worst second after a controller is killed | 365, 162, 274 | 303, 672, 1,720 |
+| The next 60 s, with its rebuild | 71, 71, 60 | 261, 323, 1,624 |
+| Rebuild | 4 to 5 s | 35.3 GB in 120, 111 and 118 s |
+
+The steady p99 is 1.2 to 1.7 times the empty store's, around the target of 1.5. **During the rebuild it is missed.** The machine then
+had 29 to 61 runnable threads, and its one disk read 280 to 390 MB/s and wrote 600 to 890 MB/s for all nine nodes. These runs kept no timeline,
+so the third one's stall is unexplained.
+
+The controllers shared their table files and a page cache of 100 GB. So a filter that misses the key memory costs a copy and no
+disk read, and a new leader finds the filters that the old one loaded. With neither, a commit reads about five filter partitions: 40,000 reads/s per
+shard, where these disks do 45,000 to 52,000. The gain of prefetching the filters was not measured by itself.
