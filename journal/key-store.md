@@ -211,3 +211,17 @@ so the third one's stall is unexplained.
 The controllers shared their table files and a page cache of 100 GB. So a filter that misses the key memory costs a copy and no
 disk read, and a new leader finds the filters that the old one loaded. With neither, a commit reads about five filter partitions: 40,000 reads/s per
 shard, where these disks do 45,000 to 52,000. The gain of prefetching the filters was not measured by itself.
+
+### On separate machines
+
+Three controllers and three brokers of 8 cores, 500 million keys and 128 MiB, which is the same ratio, 40,000/s with 32-byte values, at fc3ab6c.
+One run each passed its check. The page caches were separate but not limited.
+
+| p50 and p99 | Empty store | 500 million keys |
+|---|---|---|
+| All of the time after the failover | 51 and 104 ms | 155 and 11,010 ms |
+| A typical second of the last 30 | 50 and 85 ms | 118 and 210 ms |
+
+The rebuild ran at 174 to 194 MB/s, where a plain socket did 215, and each source's reads took 0.3 cores. The latencies prove little: in the second run only,
+the hypervisor took 0.8 to 1.7 cores from two brokers and for a while a controller, the p99 was seconds even before the kill, and a broker was then
+demoted. In its median checkout the key lookup took 14 ms and the partitions 47. A rebuild that yields to commits by itself was not built.
