@@ -106,6 +106,10 @@ backlog of 30 s. **That this caused the 52 calls is an inference.** Two attempts
 failed, with 60 or 600 producers on one loop and 20 or 30% of the responses dropped. The generator's own timer waits in the
 same queue, which limits the backlog unless I/O takes most of an iteration. The run with 200 brokers was not repeated.
 
+Three later runs on saturated machines reported calls of up to 10.2 s, although a watchdog thread now ends overdue calls after 9.2 s.
+`bench` took an answer's time only after passing it to its event loop, which lags whenever the watchdog acts. It now takes the time when the call
+returns. That explains those reports, but does not prove that the calls were on time: their histories were not kept.
+
 ## Resolutions behind a backlog of commits
 
 The independent check saw key resolutions take 10.2 s after an outage. A shard started every commit on

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -109,7 +110,7 @@ final class CheckoutRequest {
     Transaction transaction = instance.producer().beginTransaction(api.isKeyed() ? orderId : null);
     if (transaction == null) {
       Reply refusal = new Reply(Result.REFUSED, null, "");
-      recordAnswer(Call.BEGIN, beginNanos, refusal);
+      recordAnswer(Call.BEGIN, beginNanos, context.getNanos(), refusal);
       finishAttempt(refusal);
     } else {
       // A transaction that will not commit is flushed, so that it reaches the partitions.
@@ -278,23 +279,24 @@ final class CheckoutRequest {
       long startNanos,
       Supplier<CompletableFuture<Reply>> action,
       Consumer<Reply> handler) {
+    // A call that ends on another thread has returned before this loop, which may lag, handles it.
+    AtomicLong returnNanos = new AtomicLong();
     context.handleCompletion(
-        action.get(),
+        action.get().whenComplete((result, failure) -> returnNanos.set(context.getNanos())),
         (result, failure) -> {
           Reply reply =
               failure == null
                   ? Objects.requireNonNull(result)
                   : new Reply(Result.ERROR, null, failure.getClass().getSimpleName());
-          recordAnswer(call, startNanos, reply);
+          recordAnswer(call, startNanos, returnNanos.get(), reply);
           handler.accept(reply);
         });
   }
 
-  private void recordAnswer(Call call, long startNanos, Reply reply) {
-    long nowNanos = context.getNanos();
+  private void recordAnswer(Call call, long startNanos, long returnNanos, Reply reply) {
     context.recordEvent(
         new Answer(
-            nowNanos,
+            returnNanos,
             checkout.id,
             attempt,
             call,
@@ -310,7 +312,7 @@ final class CheckoutRequest {
     }
     if (call == Call.COMMIT && reply.result() != Result.REFUSED) {
       context.counters.commitMicros.recordValue(
-          TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos));
+          TimeUnit.NANOSECONDS.toMicros(returnNanos - startNanos));
     }
     if (call != Call.COMMIT || reply.result() != Result.COMMITTED) {
       context.counters.countReason((call + " " + reply.result() + " " + reply.reason()).strip());

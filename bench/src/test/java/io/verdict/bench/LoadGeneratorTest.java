@@ -3,6 +3,7 @@ package io.verdict.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.verdict.client.Transaction;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
@@ -14,6 +15,7 @@ import io.verdict.testkit.history.Event.Begin;
 import io.verdict.testkit.history.Event.Call;
 import io.verdict.testkit.history.Event.Result;
 import io.verdict.testkit.history.MemoryHistory;
+import io.verdict.testkit.simulator.SimulatedProcess;
 import io.verdict.testkit.simulator.Simulator;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,6 +27,8 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -36,12 +40,15 @@ class LoadGeneratorTest {
       new TransactionHandle(new UUID(1, 1), new TransactionId(1, 0, 0, 0));
 
   private final Simulator simulator = new Simulator(1);
-  private final EventLoop loop = simulator.startProcess("load", 1).getLoops().get(0);
+  private final SimulatedProcess process = simulator.startProcess("load", 1);
+  private final EventLoop loop = process.getLoops().get(0);
   private final MemoryHistory history = new MemoryHistory();
   private final LoadCounters counters = new LoadCounters();
 
   /** The results of the next calls; later calls commit. */
   private final Queue<Result> scriptedResults = new ArrayDeque<>();
+
+  private Executor replyExecutor = Runnable::run;
 
   @Test
   void keepsPoissonArrivalsWhileTheClusterFallsBehind() {
@@ -115,6 +122,20 @@ class LoadGeneratorTest {
             "0 COMMIT UNKNOWN", "0 RESOLVE ERROR", "0 RESOLVE ABORTED", "1 COMMIT COMMITTED");
   }
 
+  @Test
+  void timesAnAnswerWhenItsCallReturnsOnAnotherThread() {
+    replyExecutor =
+        completion -> {
+          CompletableFuture.runAsync(completion, task -> new Thread(task).start()).join();
+          process.pauseFor(Duration.ofSeconds(2));
+        };
+
+    assertThat(runFirstCheckout(Map.of())).containsExactly("0 COMMIT COMMITTED");
+    Answer answer = getEvents(Answer.class).get(0);
+    assertThat(answer.timeNanos() - answer.callStartNanos())
+        .isCloseTo(CALL_NANOS, withinPercentage(5));
+  }
+
   /** Runs a serial closed loop, and returns the answers about its first checkout. */
   private List<String> runFirstCheckout(Map<String, String> overrides) {
     Map<String, String> entries = new HashMap<>(overrides);
@@ -159,7 +180,9 @@ class LoadGeneratorTest {
     private CompletableFuture<Reply> createReply() {
       Result result = Objects.requireNonNullElse(scriptedResults.poll(), Result.COMMITTED);
       CompletableFuture<Reply> reply = new CompletableFuture<>();
-      loop.schedule(CALL_NANOS, () -> reply.complete(new Reply(result, HANDLE, "")));
+      loop.schedule(
+          CALL_NANOS,
+          () -> replyExecutor.execute(() -> reply.complete(new Reply(result, HANDLE, ""))));
       return reply;
     }
 

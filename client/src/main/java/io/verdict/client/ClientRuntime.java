@@ -18,9 +18,6 @@ import org.slf4j.LoggerFactory;
 
 /** A client's event loop, which it either owns or borrows, and the waits of its blocking calls. */
 final class ClientRuntime {
-  /** How long after a call's deadline the event loop is presumed to be blocked. */
-  static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   private static final long MAX_LOOP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final EventLoop loop;
