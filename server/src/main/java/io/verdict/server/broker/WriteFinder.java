@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * every producer resends at once.
  */
 final class WriteFinder {
-  private static final long FIRST_WINDOW_OFFSETS = 256;
+  /** Small, so that a search for a recent write stays in the cache. */
+  private static final long FIRST_WINDOW_OFFSETS = 16;
 
   private final EventLoop loop;
   private final Partition partition;

@@ -67,6 +67,20 @@ class RetentionTest {
   }
 
   @Test
+  void answersARecentDuplicateWithoutTheDisk() {
+    BrokerFixture fixture = new BrokerFixture();
+    ScriptedProducer producer = new ScriptedProducer(fixture, 8, 0);
+    for (int index = 0; index < 300; index++) {
+      producer.commitValues(PADDING.repeat(5));
+    }
+    Write first = producer.writeValues("first");
+    producer.writeValues("second");
+    fixture.getLeaderNode().disk.stallOperation(DiskOperation.FILE_READ, Duration.ofHours(1));
+
+    assertThat(producer.sendAndWait(first).baseOffset()).isEqualTo(300);
+  }
+
+  @Test
   void deletesBySizeButNotPastOpenTransaction() {
     BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.bytes", "20000"));
     ScriptedProducer holder = new ScriptedProducer(fixture, 8, 0);
