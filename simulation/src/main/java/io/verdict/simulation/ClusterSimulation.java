@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import com.google.common.base.Throwables;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.server.broker.Partition;
 import io.verdict.testkit.history.CheckResult;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -11,8 +12,11 @@ import io.verdict.testkit.history.HistoryChecker;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -174,7 +178,7 @@ public final class ClusterSimulation {
         Duration.ofSeconds(45),
         () -> workload.isIdle() && kafka.isIdle() && compaction.isIdle());
     startReader(/* readsFollowers= */ context.drawEvent(0.5));
-    context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
+    waitUntilConverged();
     context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
   }
 
@@ -231,24 +235,41 @@ public final class ClusterSimulation {
         });
   }
 
-  /** Returns whether every replica votes and has applied what its leader has. */
-  private boolean hasConverged() {
+  private void waitUntilConverged() {
+    Map<Integer, Long> firstIndexesByGroupId = new HashMap<>();
+    context.waitUntil(
+        "all replicas are restored", READ_TIMEOUT, () -> hasConverged(firstIndexesByGroupId));
+  }
+
+  /**
+   * Returns whether every replica votes and has applied what its leader has. While a compaction
+   * keeps appending, each must instead have passed the highest applied index at the first
+   * comparison.
+   */
+  private boolean hasConverged(Map<Integer, Long> firstIndexesByGroupId) {
     cluster.startNodes();
     if (!cluster.isFullyReplicated()) {
       return false;
     }
     for (int groupId : cluster.getGroupIds()) {
-      long appliedIndexCount =
+      LongSummaryStatistics indexes =
           cluster.getHosts(groupId).stream()
               .map(node -> node.findReplica(groupId))
-              .map(replica -> replica == null ? -1 : replica.getAppliedIndex())
-              .distinct()
-              .count();
-      if (appliedIndexCount > 1) {
+              .mapToLong(replica -> replica == null ? -1 : replica.getAppliedIndex())
+              .summaryStatistics();
+      long firstIndex = firstIndexesByGroupId.computeIfAbsent(groupId, unused -> indexes.getMax());
+      if (indexes.getMin() < indexes.getMax()
+          && !(isCompacted(groupId) && indexes.getMin() > firstIndex)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean isCompacted(int groupId) {
+    SimulatedNode leader = cluster.findLeader(groupId);
+    Partition partition = leader == null ? null : leader.findPartition(groupId);
+    return partition != null && partition.getTopicConfig().isCompacted();
   }
 
   /**
@@ -275,7 +296,7 @@ public final class ClusterSimulation {
     context.waitUntil("a controller majority resolves", Duration.ofSeconds(10), auditor::isIdle);
     // Commits that were in flight when the readers reached the end are visible only now.
     cluster.startNodes();
-    context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
+    waitUntilConverged();
     context.waitUntil("the readers reach the end", READ_TIMEOUT, this::haveReadersReachedEnd);
   }
 
