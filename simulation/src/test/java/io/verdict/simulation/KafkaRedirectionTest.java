@@ -113,6 +113,18 @@ class KafkaRedirectionTest {
   }
 
   @Test
+  void isolatedBrokerListsBrokersThatMayHaveRecovered() {
+    SimulatedNode follower = findFollower();
+    follower.getProcess().pause();
+    scenario.runFor(ofSeconds(1));
+    scenario.network.isolateHost(leader.getHost());
+    follower.getProcess().resume();
+    scenario.runFor(ofSeconds(3));
+    var response = (MetadataResponse) requestMetadata(leader).awaitResponse(ofMillis(100));
+    assertThat(response.brokersById()).containsKey(follower.getNodeId());
+  }
+
+  @Test
   void isolatedBrokerNamesNoCoordinatorAndClosesConnection() {
     scenario.network.isolateHost(leader.getHost());
     scenario.runFor(ofSeconds(3));

@@ -96,7 +96,10 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
     boolean listsFailedBrokers =
         request.getConnection().isLibrdkafka() && data.topics() != null && !data.topics().isEmpty();
     for (BrokerMetadata broker : metadata.getBrokers()) {
-      if (reachability.isReachable(broker.nodeId()) || listsFailedBrokers) {
+      // A node that is cut off cannot learn that a failed or demoted broker has recovered.
+      if (reachability.isReachable(broker.nodeId())
+          || listsFailedBrokers
+          || reachability.isCutOff()) {
         response
             .brokers()
             .add(
