@@ -39,7 +39,9 @@ record LocalCluster(List<LocalNode> nodes) {
   private static final List<String> DEDICATED_PROCESSOR_OPTIONS =
       List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1");
 
-  private static final List<String> SHARED_PROCESSOR_OPTIONS = List.of("-XX:+UseSerialGC");
+  /** Below that metaspace size, loading a node's classes causes two full collections. */
+  private static final List<String> SHARED_PROCESSOR_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-XX:MetaspaceSize=128m");
 
   /**
    * As in bin/verdict: less compilation at the start, and none repeated when a fault takes new
