@@ -1,6 +1,5 @@
 package io.verdict.protocol.codec;
 
-
 import io.verdict.protocol.InvariantViolation;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.verdict.protocol.routing;
 
-
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
