@@ -2,7 +2,7 @@
 
 The question was whether the fault isolation work changed the checkout at 40,000/s on one machine.
 **Without faults there is no measurable gain. Under `failures` on the stand-in, the new version is
-worse in all three pairs.** Both versions miss T1, T2 and T10.
+worse in all three pairs.** Both versions miss T1, T2 and T10. The last sections cover later commits.
 
 ## Method
 
@@ -138,3 +138,30 @@ Single runs of `failures` on the stand-in, on another 32-core machine.
 Two mechanisms are suspect. While 65 JVMs compile, pauses pass for faults, and each demotion or detour adds resends and cold code.
 And `AdmissionController` freezes its baseline while a limit is in force, so the storm's longer round trips count as a queue.
 The second was confirmed later; see [overload.md](overload.md#fixed-targets-and-a-floor) and [resends.md](resends.md).
+
+## After the resend budget: elections overload the stand-in
+
+The storm's onset was [the clients' resends](resends.md), and is fixed. **`elections` now overloads the saturated stand-in, and that is not fixed.**
+These runs used one 32-vCPU machine, of which the host took up to 9%. The series of `workloads/cluster-faults` was stopped after one pair, to look for the cause.
+
+| p50 / p99, ms | Storm | Elections | Failures | Failed checkouts | Refusals | History check |
+|---|---|---|---|---|---|---|
+| 0f093a1 | 881 / 10,289 | 852 / 2,900 | 926 / 3,523 | 0 | 5.7 million | passed |
+| fc3ab6c | 586 / 5,538 | 21,758 / ∞ | 32,899 / ∞ | 2,271,707 | 39.7 million | **96 late answers** |
+
+fc3ab6c also stalled for several seconds at the end of its ramp, for an unknown reason. It drained that backlog at 70,000/s, and carried 40,000/s in the storm.
+At the first deposal it fell to 11,000-16,000/s, and never regained the offered rate. The late answers were [timed on a lagging loop](overload.md#late-calls-on-a-supplied-loop).
+
+| Shorter runs of fc3ab6c | Commits/s in the storm | With elections |
+|---|---|---|
+| A ramp of 65 s, which already left a backlog | 28,000-42,000 | 14,000-30,000 |
+| A ramp of 80 s, **without deferral** | 33,000-46,000 | 14,000-22,000 |
+
+So deferral is not the cause, although its scans and reads took 7 to 10% of each profiled node. In the second run about 100 threads were runnable, and the profiled controller's
+loops got 0.36 of a core. A controller's heap of 662 MiB filled, and 16 of the run's elections were for silence. The inferred mechanism: each election makes the brokers
+repeat three votes per pending commit, where the release repeats one request. A starved loop does not finish them before the next election repeats them all.
+On separate machines the same workload has a p99 of 770 ms, but the slow last answers after `handover` fit that mechanism too.
+To try: repeat the votes oldest first within a window that the new leader's decisions advance, and admit fewer calls until it has caught up.
+
+The collection logs also showed two full collections in every broker's first minute, of up to 1.6 s, for the metaspace's growth. A broker that pauses that long is demoted.
+A local cluster's nodes now start with a larger threshold; the gain was not measured.
