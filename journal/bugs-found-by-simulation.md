@@ -151,11 +151,11 @@ The first long run with gateways, deferrals, demotion, Kafka-protocol clients an
 The three stall seeds and 9234444 pass on fcfbb00 with only their fixes applied. The wrong offset appeared once in 129,000
 seeds, after reviews by reading had found nothing and about 13,000 earlier seeds had passed.
 
-With both fixes (2978265), 2 of 31,000 further seeds failed, neither examined: in 10171177 a commit takes over 10 s while a
-client's link has failed, and in 10131659 a Kafka producer's takes over 20 s with a slow sender.
+With both fixes (2978265), 2 of 31,000 further seeds failed. In 10171177 a commit took over 10 s while a client's link had failed,
+because of stale evidence about its gateway; that is fixed. 10131659 has the cause of 9176224.
 
-At fcfbb00, seeds caught 46 of the 47 planted bugs that they check. `resolve-needs-the-leader` survived 2,000 seeds, so
-link routing has probably made `RequestForwarder` redundant for new clients.
+At fcfbb00, seeds caught 46 of the 47 planted bugs that they check. `resolve-needs-the-leader` survived 2,000 seeds;
+`LinkRoutingTest` now catches it.
 
 ## Compaction
 
@@ -180,6 +180,25 @@ cleanup policy. Another topic's keys are replaced and deleted, each by one clien
 
 **A wrong guess.** For 22362037 the binary search of the segment heads was suspected, and the seed passed once that was changed. But any change makes a seed
 take another course. With the change enabled only from the failing step on, it still failed. The search is exponential anyway now, which takes 7 disk reads instead of 13 in `RetentionTest`.
+
+## Seeds after the code freeze
+
+Seeds that begin with 40 replay at e111bc6. Those with 41 ran on f6a6a6c before its last rebase, which changed neither the server nor the simulation.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 40000520 | `UNKNOWN` with a slow broker | The search for a resent write read 256 offsets from the disk. It now starts with 16 | fixed, `RetentionTest` |
+| 40043274 | a consumer waited for 32 s | It asked only an isolated broker, whose outdated metadata omitted demoted brokers. Such a node now lists all | fixed, `KafkaRedirectionTest` |
+| 40045705 | replicas not restored in 25 s | The check's: it required equal applied indexes while a compaction kept appending | corrected |
+| 40092525 | a group had no offset | The workload's: an `OffsetFetch` for all partitions omits a first offset that is pending | corrected |
+| 40041231, 40063019, probably 40099965 | a stock producer did not commit in 20 s | `HandoverPolicy`'s cooldown leaves a slow controller its shards, and an open outlasts the client's request timeout of 1 to 2 s | open |
+| 40064447, 40067781 | the same | A broker that became slow 2 to 3 s after a peer's demotion kept its leaderships | open |
+| 41002950, 41024036 | the same | not examined | open |
+| 41022875 | `OUT_OF_ORDER_SEQUENCE_NUMBER` for a valid batch | The leader of term 6 did not know of term 7, which had stored the previous batch. `PartitionLeader` should call `confirmLeadership` before it refuses a gap | open |
+| 41025399 | resolutions took over 10 s | Over 4,000 simultaneous calls met one shard with `maxPendingRequests=128`, and were answered at about 500 per second | open |
+| 41022274 | the same | not examined | open |
+
+The cooldowns keep overload from moving leaderships in a circle. Applying them only under load should fix the first two open rows, but needs load tests too.
 
 ## Found by reading
 
