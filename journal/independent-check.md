@@ -404,3 +404,53 @@ the limits of 2 s and 2.4 s assume the default timing.
 Compared with the design, none of the five weakens a promise. The first two need an operator's command or a topic's setting. Promise 6 has always
 counted from the return of the quorums, and what remains of a timeout is at most the timeout. The fourth refuses more, not less, and the design's
 2 s is a default. A rollback of all nodes to plain copies, after which a lost commit resolves as `ABORTED`, is the design's rollback without a witness.
+
+## Repetition at e111bc6
+
+Another model that had written none of the code repeated the check. Since run 27 there were a generated codec, shared replication connections,
+the copy of a store's files, aborts of blockers, gateway relays, a resend budget and protocol V1. Later commits were not checked.
+
+Three additions to the check were used in these runs, and are not in this commit:
+
+- Every second producer had `max.leader.connections=0`. On these small clusters a busy producer otherwise writes directly, and bypasses gateways and relays.
+- In runs 35 to 37, six librdkafka 2.14 producers committed and aborted too. A consumer then checked their 18,246 transactions for atomicity, outcome and order, and found no violation.
+- Run 34 measured each outage by the controllers' listeners. `run-faults` starts it when `fault inject` returns, which took up to 9 s on a busy machine, so
+  run 28 checked only 7 refusals and run 29 only 39, against 17,507. It also counts the limit of resolutions from when the cluster is healthy, which is lenient.
+
+Runs 28 to 34 each had one 8-vCPU machine, with 3 controllers and 3 to 9 brokers. Runs 35 to 37 had 5 controllers, 6 broker machines and a client machine, with
+a background load of 2,000 checkouts/s. All but run 32 had stock and HTTP producers. The last three columns are the longest waits.
+
+| Run | Faults | Records read | Result | Commit call | Resolution | Delivery |
+|---|---|---|---|---|---|---|
+| 28 | `crashes` | 349,741 | passed | 9.1 s | 0.8 s | 9.7 s |
+| 29 | `crashes` | 540,377 | passed | 9.1 s | 0.9 s | 7.2 s |
+| 30 | `partial` | 818,788 | passed | 5.2 s | 1.3 s | 8.2 s |
+| 31 | `storm` | 312,000 | passed | 4.2 s | 1.0 s | 8.1 s |
+| 32 | `upgrade` from ee0c07c, with three wiped controllers | 318,778 | passed | 0.9 s | 0.7 s | 5.1 s |
+| 33 | `partial`, with relays | 449,779 | passed | 6.5 s | 1.3 s | 5.1 s |
+| 34 | `crashes`, with relays | 223,847 | **641 `LATE_RESOLUTION`: finding 15** | 9.1 s | **10.9 s** | 7.9 s |
+| 35 | 6 brokers; three real power losses of all nodes and one of a controller; a wiped controller and broker; a paused rack | 421,969 | passed | 9.1 s | 3.6 s | 6.4 s |
+| 36 | 60 brokers under `workloads/failures` | 225,935 | passed | 6.8 s | 1.4 s | 6.5 s |
+| 37 | 18 brokers with relays; **no fault**, because the planned power losses were not issued in time | 370,659 | passed | 3.7 s | 0.9 s | 5.1 s |
+
+`verdict audit` found no disagreement after any run that passed. The background load's own check passed in runs 36 and 37. In run 35, whose
+outages it was not told of, it reported only 22 stalled readers; its examples span the first outage, of 24 s.
+
+### 15. Resolutions were late while the controllers started on a saturated machine (open)
+
+Twelve nodes restarted at once on 8 vCPUs, beside the recorder. In the first outage, a controller majority accepted TCP connections 17.6 s after the kill, but
+served only 7.0 s later, because a node binds its port before it has started. The shards had leaders 2.4 s after that. So the slowest answer took
+10.9 s if "reachable" means that the port accepts connections, and about 3.9 s if it means that the nodes serve. No answer was wrong.
+
+In that run, a controller took 2.5 to 2.9 s from its first log line until it served while the brokers kept running, and 6 to 10 s when all nodes started together.
+Whether the compiler threads' lower priority lengthens such a start was not measured. The run was not repeated.
+
+### Soak
+
+`scripts/run-soak 5+6` ran for 23 minutes at 1,200 checkouts/s, with 180 partitions on one 8-vCPU machine. 1,638,100 checkouts committed, none failed, and the history
+check passed. On the nodes that were never killed, from the middle third to the last, the live heap changed by −20% to +4% and resident memory by at most +4%. The
+controllers' descriptors grew by 15% and their disk use by 12%. Descriptors fell in the last window and disk use still rose by 5%. Keys expire only after
+16 minutes, so the run is too short to show that both are flat.
+
+A first attempt, with the manual's `3+4` at 3,000/s and 2,000 partitions, was stopped after 8 minutes. The machine was saturated and a restart took about 10 s, so
+the faults overlapped, and over 19,000 checkouts failed. Its history was not checked.

@@ -63,3 +63,27 @@ the new `verdict health --wait`, while the old `bench` ran `workloads/demo`. One
 
 `FormatCompatibilityTest` allows a new message, and cannot tell who sends it to whom. No test runs two
 releases together, so repeat this before each release.
+
+## A rolling upgrade from 0.1.1, and a downgrade
+
+3 controllers and 3 brokers of ee0c07c ran that release's `bench` at 600 checkouts/s and its independent recorder. The state log kept only 16 KiB, so that a
+wiped controller had to copy the stores. One run each, on JDK 17 with 006ab5b; both history checks and `verdict audit` passed.
+
+| Steps | Committed | Failed or unknown | Longest checkout |
+|---|---|---|---|
+| Upgrade all nodes. Wipe a new and an old controller while versions are mixed, and one afterwards | 118,533 | 0 | 1.7 s |
+| Upgrade four nodes with `cluster.version.max=1`, wipe a new controller, and return all four to ee0c07c | 118,482 | 0 | 1.9 s |
+
+Three earlier attempts ended before their check. `run-faults upgrade` passed an option that the released recorder lacks; the steps took longer than the load on an
+overloaded machine; and the old `cluster start-node` refused `cluster.version.max` in other nodes' files. For a local downgrade, set `VERDICT_CLUSTER_VERSION_MAX` instead.
+
+## The manual's commands before 0.2.0
+
+The shell examples of the README and `docs/` ran from fresh clones on JDK 17 and 25, with other ports and small loads, as did a backup and restore and the
+checkout example. Left out were `sudo`, `mvn verify` and `install`, MirrorMaker, 10,000 seeds, and the benchmarks at full rate or on several machines.
+
+| Symptom | Fix |
+|---|---|
+| Three commands lacked `--bootstrap-server`, which has no default | added |
+| `log dump` printed an array as `[J@9573584` | it prints the values |
+| The sizing page ran a deleted test class, and Maven exited with 0 | the page uses `scripts/measure-key-store` |
