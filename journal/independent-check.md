@@ -413,7 +413,7 @@ the copy of a store's files, aborts of blockers, gateway relays, a resend budget
 Three additions to the check were used in these runs, and are not in this commit:
 
 - Every second producer had `max.leader.connections=0`. On these small clusters a busy producer otherwise writes directly, and bypasses gateways and relays.
-- In runs 35 to 37, six librdkafka 2.14 producers committed and aborted too. A consumer then checked their 18,246 transactions for atomicity, outcome and order, and found no violation.
+- In runs 35 to 37, six librdkafka 2.14 producers committed and aborted too. A consumer then checked their 18,253 transactions for atomicity, outcome and order, and found no violation.
 - Run 34 measured each outage by the controllers' listeners. `run-faults` starts it when `fault inject` returns, which took up to 9 s on a busy machine, so
   run 28 checked only 7 refusals and run 29 only 39, against 17,507. It also counts the limit of resolutions from when the cluster is healthy, which is lenient.
 
