@@ -15,7 +15,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * The latest producer instance of each transactional id. Half of the ids are never reopened, and
- * two are opened by every process.
+ * two are opened by every process. Every second one writes only through its gateway, as on a large
+ * cluster.
  */
 final class ProducerPool implements AutoCloseable {
   record Producer(int producerId, int slotIndex, VerdictProducer<String, String> client) {}
@@ -76,6 +77,7 @@ final class ProducerPool implements AutoCloseable {
         Map.of(
             "bootstrap.servers", bootstrapServers,
             "transactional.id", transactionalId,
+            "max.leader.connections", slotIndex % 2 == 0 ? "128" : "0",
             "transaction.timeout.ms", Long.toString(run.transactionTimeoutMicros() / 1000));
     long startMicros = Interval.getNowMicros();
     VerdictProducer<String, String> client =
