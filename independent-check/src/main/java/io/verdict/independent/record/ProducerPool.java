@@ -75,10 +75,14 @@ final class ProducerPool implements AutoCloseable {
             + (slotIndex < SHARED_SLOT_COUNT ? "" : "-" + ids.processIndex);
     Map<String, String> properties =
         Map.of(
-            "bootstrap.servers", bootstrapServers,
-            "transactional.id", transactionalId,
-            "max.leader.connections", slotIndex % 2 == 0 ? "128" : "0",
-            "transaction.timeout.ms", Long.toString(run.transactionTimeoutMicros() / 1000));
+            "bootstrap.servers",
+            bootstrapServers,
+            "transactional.id",
+            transactionalId,
+            "max.leader.connections",
+            slotIndex % 2 == 0 ? "128" : "0",
+            "transaction.timeout.ms",
+            Long.toString(run.transactionTimeoutMicros() / 1000));
     long startMicros = Interval.getNowMicros();
     VerdictProducer<String, String> client =
         VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
