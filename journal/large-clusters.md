@@ -27,7 +27,7 @@ checks each producer once, and again every five minutes.
 
 ## Processors
 
-One shard at 50,000 commits/s kept its leader's event loop 71% busy, so one loop cannot take 80,000. The run uses ten shards. They share
+One shard at 50,000 commits/s kept its leader's event loop 71% busy, so one loop cannot take 80,000. So the first run used ten shards. They share
 the controller's packets, so votes and outcomes each wait for up to 20 ms. The key store would have needed four of a controller's eight cores, which led to its
 [new write buffer](key-store.md#write-buffers).
 
@@ -54,3 +54,40 @@ JVMs. At 36,000/s:
 Both then collapsed, with passing checks. In the second, attaching a profiler paused a shard leader for a second at 54,000/s, and **that shard committed
 almost nothing for 20 s**. Every broker deferred its transactions by the thousand and kept reading evidence for all of them. That took 25 to 45%
 of every replica's loop, inquiries took 31% of the leader's, and scanning for blockers 30% of the brokers'. Deferrals are now bounded per cluster.
+
+## 255 machines: missed
+
+5 controllers of 8 cores, 194 brokers of 2 cores, 6 of 4 cores for the six busiest partitions, and 50 load machines, at 50440ed. There were 20,001
+partitions, 6,000 producers and 100 consumers, with `retry.timeout=2s` and deferral off. **No run used only defaults, and neither passed.**
+
+**First run: ten shards, and eleven event loops per controller. It collapsed from 5,000/s on**, and committed nothing in the sampled seconds from 30 s on. In its first
+seconds a controller already received 39,000 to 49,000 packets/s, and its tunnel then used a whole core. Links were declared failed by the hundred, and elections followed.
+It was stopped without a check.
+
+**Wrong guess:** that the packet budget bounds a controller's packets. It counts only votes and outcomes. It omits acknowledgements, the pings of every pair of event loops,
+and the 1.2 million producer checks, of which nearly every early write needs one. Those shares were not measured separately.
+
+**Second run: five shards, default loops, `timing.process.pause.ms=400`, and an uncommitted patch** that sends each loop's producer checks together every 50 ms.
+
+| Offered per second | Committed | p50 | p99 | Controller: packets received, median and busiest | Broker: packets, busy cores |
+|---|---|---|---|---|---|
+| 2,000 to 14,000 | all | 105 to 180 ms | 240 to 500 ms | 24,300 and 24,600 | 1,800, 0.96 |
+| 30,000 to 65,000 | all | 210 to 370 ms | 360 to 630 ms | 32,400 and 33,500 | 4,100, 1.25 |
+| 101,000 | 60,000 to 109,000 | 1.3 to 21 s | up to infinite | 28,600 and 35,300 | 5,700, 1.26 |
+| 152,000 | 14,000 to 70,000 | infinite | infinite | 32,600 and 44,000 | 6,100, 1.26 |
+| 202,000 | 154,000 | 30 s | infinite | 23,100 and 32,400 | 5,900, 1.29 |
+
+The check **failed**, with 524,853 late resolutions and 12,329 stalled readers. None of the 6.5 million commits was wrong or lost.
+
+**The relays did their part.** Brokers stayed below 7,500 packets/s and 1.6 busy cores, those of the busiest partitions below 12,200, and none was demoted.
+
+**The controllers are still the limit.** At about 69,000/s the one that also led the metadata log measured a round trip of 251 ms to its peers, although no
+event loop had averaged more than 52% until then. That points to its tunnel. It was demoted as slow, so another controller led two shards and became slow in turn. 30 elections followed
+in a minute. Release 0.1 has no such handovers, and held 100,000/s without an election. In the last step, waiting for earlier transactions was 27 s of the median. Why
+those stayed undecided beyond their timeout was not found.
+
+What to do next, in this order:
+
+1. Hand no shard to a controller that is as loaded as its leader.
+2. Pace everything that a broker sends to a controller, producer checks included, within one lower budget.
+3. Send votes and outcomes through the grid too, so that a controller has 14 busy connections and not 200. Only then can it lead two shards.
