@@ -414,8 +414,8 @@ Three additions to the check were used in these runs, and are not in this commit
 
 - Every second producer had `max.leader.connections=0`. On these small clusters a busy producer otherwise writes directly, and bypasses gateways and relays.
 - In runs 35 to 37, six librdkafka 2.14 producers committed and aborted too. A consumer then checked their 18,253 transactions for atomicity, outcome and order, and found no violation.
-- Run 34 measured each outage by the controllers' listeners. `run-faults` starts it when `fault inject` returns, which took up to 9 s on a busy machine, so
-  run 28 checked only 7 refusals and run 29 only 39, against 17,507. It also counts the limit of resolutions from when the cluster is healthy, which is lenient.
+- Run 34 measured each outage by the controllers' listeners, as `run-faults` now does. The others started it when `fault inject` returned, which took up to 9 s on a busy machine, so
+  run 28 checked only 7 refusals and run 29 only 39, against 17,507. They also counted the limit of resolutions from when the cluster was healthy, which is lenient.
 
 Runs 28 to 34 each had one 8-vCPU machine, with 3 controllers and 3 to 9 brokers. Runs 35 to 37 had 5 controllers, 6 broker machines and a client machine, with
 a background load of 2,000 checkouts/s. All but run 32 had stock and HTTP producers. The last three columns are the longest waits.
