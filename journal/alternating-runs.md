@@ -165,3 +165,14 @@ To try: repeat the votes oldest first within a window that the new leader's deci
 
 The collection logs also showed two full collections in every broker's first minute, of up to 1.6 s, for the metaspace's growth. A broker that pauses that long is demoted.
 A local cluster's nodes now start with a larger threshold; the gain was not measured.
+
+## The compact setup at 50440ed
+
+One run of each workload in turn on one cluster, not alternated. Every history check passed.
+
+| | Result | Met |
+|---|---|---|
+| T2 | p50 18.9 and p99 70.7 ms, at 370 µs. In the slowest 1%: earlier transactions 21, partition replication 19, to the partition 12, fetch wait 12 | no |
+| T3 | 119,935/s at p99 211 ms and 146 µs | no |
+| T4 | commit p50 1.5 ms, native | at the limit |
+| T15 | 76,525/s of 160,000 offered, which is 64% of the peak, at commit p99 1,349 ms and 254 µs; no `UNKNOWN`. The cause was not examined | no |
