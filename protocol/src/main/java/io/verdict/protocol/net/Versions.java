@@ -8,7 +8,8 @@ package io.verdict.protocol.net;
 public final class Versions {
   public static final int V1 = 1;
   public static final int V2 = 2;
-  public static final int LATEST = V2;
+  public static final int V3 = 3;
+  public static final int LATEST = V3;
 
   private Versions() {}
 }

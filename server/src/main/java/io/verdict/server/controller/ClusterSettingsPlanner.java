@@ -44,7 +44,12 @@ record ClusterSettingsPlanner(
                 .mapToInt(ClusterDescription.Controller::nodeId),
             metadata.getBrokers().stream().mapToInt(BrokerMetadata::nodeId))
         .map(this::getSupportedVersion)
-        .reduce(maxClusterVersion, Math::min);
+        .reduce(getNextVersion(), Math::min);
+  }
+
+  /** An upgrade passes through every version, so that only adjacent ones meet in a transition. */
+  private int getNextVersion() {
+    return metadata.getVersion() == 0 ? maxClusterVersion : metadata.getClusterVersion() + 1;
   }
 
   /** An unreachable node may run an older release, unless the cluster has just been founded. */

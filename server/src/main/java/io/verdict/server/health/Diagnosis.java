@@ -98,7 +98,7 @@ public final class Diagnosis {
   }
 
   private void checkVersion() {
-    if (cluster.hasQuorum() && cluster.clusterVersion() < Versions.LATEST) {
+    if (cluster.hasQuorum() && cluster.clusterVersion() < Versions.V2) {
       problems.add(
           new Problem(
               Kind.OLD_CLUSTER_VERSION,
