@@ -64,6 +64,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private final Role role;
   private final MetadataFollower follower = new MetadataFollower();
   private final MetadataImage metadata = follower.getImage();
+  private final MetadataConfirmations confirmations = new MetadataConfirmations();
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final LinkRouter router;
   private final ConnectionPool pool;
@@ -155,6 +156,16 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   }
 
   @Override
+  public boolean isMetadataCaughtUp() {
+    return confirmations.isCaughtUp();
+  }
+
+  @Override
+  public void confirmMetadata(Consumer<Boolean> callback) {
+    confirmations.addRequest(loop.getMonotonicNanos(), callback);
+  }
+
+  @Override
   public @Nullable Connection getConnection(int nodeId, int groupId) {
     return pool.getConnection(nodeId, groupId);
   }
@@ -226,6 +237,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     boolean isContinuous = hasOtherSource || role == Role.NODE;
     if (!isContinuous) {
       Arrays.stream(electedLeaders).forEach(leader -> leader.term = -1);
+      confirmations.discardAnnouncement();
     }
     return follower.startSubscription(isContinuous);
   }
@@ -246,6 +258,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     subscriptions.subscribeToAll();
 
     adminRequests.checkTimeouts();
+    confirmations.failRequestsBefore(
+        loop.getMonotonicNanos() - getTiming().getQuorumEvidenceNanos());
+    subscriptions.sendPeriodicPolls(
+        confirmations.hasRequests() ? getLeaderId(GroupIds.METADATA) : NodeIdentity.NO_NODE);
   }
 
   /** A silent controller may have been replaced, and a missing leader may be a new controller. */
@@ -293,6 +309,11 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
             Math.max(
                 leader.quorumExpiryNanos,
                 lastContactNanos - ageNanos + getTiming().getQuorumEvidenceNanos());
+        if (leadership.groupId() == GroupIds.METADATA) {
+          // The announced age is rounded down to milliseconds.
+          confirmations.recordAnnouncement(
+              announcement.metadataVersion(), pollNanos - ageNanos - MILLISECONDS.toNanos(1));
+        }
       }
       if (leadership.term() > leader.term) {
         leader.term = leadership.term();
@@ -303,6 +324,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         notifyRouteChange(leadership.groupId());
       }
     }
+    confirmations.completeRequests(metadata.getVersion());
   }
 
   private void onMetadataUpdate(MetadataUpdate message) {
@@ -322,6 +344,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       pool.resetBackoff(getLeaderId(groupId));
       notifyRouteChange(groupId);
     }
+    confirmations.completeRequests(metadata.getVersion());
   }
 
   private void notifyRouteChange(int groupId) {

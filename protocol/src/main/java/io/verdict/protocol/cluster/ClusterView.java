@@ -41,6 +41,19 @@ public interface ClusterView extends LinkRouter.Topology {
   boolean hasQuorum(int groupId);
 
   /**
+   * Returns whether the metadata has reached a version that the metadata leader announced. Until
+   * then it may be a restarted controller's checkpoint, which lacks acknowledged changes. The loss
+   * of the quorum does not reset this.
+   */
+  boolean isMetadataCaughtUp();
+
+  /**
+   * Reports true once the metadata contains every change that was acknowledged before this call, or
+   * false if the metadata leader has not shown that within 2.4 s.
+   */
+  void confirmMetadata(Consumer<Boolean> callback);
+
+  /**
    * Returns the connection to the loop that owns {@code groupId} on {@code nodeId}, and opens it if
    * needed. Returns null while the address is unknown or a reconnect is being delayed, and for a
    * client until the handshake has shown the expected cluster and node.

@@ -182,6 +182,17 @@ final class BrokerProcess {
     }
 
     @Override
+    public boolean isMetadataCaughtUp() {
+      return true;
+    }
+
+    @Override
+    public void confirmMetadata(Consumer<Boolean> callback) {
+      int version = fixture.metadataLog.size();
+      loop.execute(() -> callback.accept(metadata.getVersion() >= version));
+    }
+
+    @Override
     public @Nullable Connection getConnection(int targetId, int groupId) {
       Connection controller =
           fixture.shard.controllers.findConnection(BrokerProcess.this, targetId);

@@ -71,6 +71,35 @@ class ClusterClientTest {
     }
   }
 
+  private boolean confirmMetadata(ControllerCluster.Node node) {
+    List<Boolean> results = new ArrayList<>();
+    node.process.getLoops().get(0).execute(() -> node.view.confirmMetadata(results::add));
+    cluster.runUntil(() -> !results.isEmpty());
+    return results.get(0);
+  }
+
+  @Test
+  void confirmsNoMetadataThroughADeposedLeader() {
+    ControllerCluster.Node broker = cluster.getNode(FIRST_BROKER_ID);
+    assertThat(confirmMetadata(broker)).isTrue();
+
+    List<Integer> isolatedIds = List.of(FIRST_BROKER_ID, cluster.getMetadataLeaderId());
+    for (int nodeId : cluster.listNodeIds()) {
+      if (!isolatedIds.contains(nodeId)) {
+        for (int isolatedId : isolatedIds) {
+          cluster.simulator.getNetwork().blockLink(getHost(nodeId), getHost(isolatedId));
+          cluster.simulator.getNetwork().blockLink(getHost(isolatedId), getHost(nodeId));
+        }
+      }
+    }
+    assertThat(confirmMetadata(broker)).isFalse();
+    assertThat(broker.view.isMetadataCaughtUp()).isTrue();
+
+    cluster.simulator.getNetwork().healLinks();
+    cluster.simulator.runFor(ofSeconds(10));
+    assertThat(confirmMetadata(broker)).isTrue();
+  }
+
   @Test
   void namesUnreachableBootstrapServer() {
     cluster.getNode(FIRST_BROKER_ID).process.kill();

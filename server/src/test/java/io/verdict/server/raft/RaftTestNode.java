@@ -192,6 +192,16 @@ final class RaftTestNode {
     }
 
     @Override
+    public boolean isMetadataCaughtUp() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void confirmMetadata(Consumer<Boolean> callback) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void sendAdminRequest(
         AdminOperation operation,
         boolean validateOnly,
