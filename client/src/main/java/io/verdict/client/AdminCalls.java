@@ -15,8 +15,10 @@ import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
@@ -147,6 +149,11 @@ final class AdminCalls {
         response -> call.complete((HealthMessage.NodeHealth) response));
   }
 
+  void getGroupStates(Call<Optional<HealthMessage.GroupStates>> call, int nodeId) {
+    askUpgradedNode(
+        call, nodeId, HealthMessage.GetGroupStates::new, HealthMessage.GroupStates.class);
+  }
+
   void findTransactionalId(Call<Optional<String>> call, TransactionHandle handle) {
     handle.checkCluster(session.getDescription().clusterId());
     long producerId = handle.transactionId().producerId();
@@ -198,6 +205,33 @@ final class AdminCalls {
         NodeIdentity.NO_NODE,
         new AuditMessage.ReadDecisions(requestId, shard, ids),
         response -> call.complete(((AuditMessage.DecisionStates) response).states()));
+  }
+
+  /** Completes {@code call} with nothing if the node's wire version is below 3. */
+  private <T extends Message> void askUpgradedNode(
+      Call<Optional<T>> call,
+      int nodeId,
+      LongFunction<Message> createRequest,
+      Class<T> responseType) {
+    call.runWhen(
+        "node " + nodeId,
+        () -> isConnected(nodeId, Versions.V1),
+        () -> {
+          if (isConnected(nodeId, Versions.V3)) {
+            askNode(
+                call,
+                nodeId,
+                createRequest,
+                response -> call.complete(Optional.of(responseType.cast(response))));
+          } else {
+            call.complete(Optional.empty());
+          }
+        });
+  }
+
+  private boolean isConnected(int nodeId, int minWireVersion) {
+    Connection connection = view.getConnection(nodeId, GroupIds.METADATA);
+    return connection != null && connection.supportsVersion(minWireVersion);
   }
 
   private void askNode(

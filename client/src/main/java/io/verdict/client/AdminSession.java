@@ -215,6 +215,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(states.requestId(), states.error(), message);
     } else if (message instanceof NodeMessage.RecoveryReport report) {
       deliverResponse(report.requestId(), report.error(), message);
+    } else if (message instanceof HealthMessage.GroupStates states) {
+      deliverResponse(states.requestId(), ErrorCode.NONE, message);
     } else if (message instanceof HealthMessage.NodeHealth health) {
       deliverResponse(health.requestId(), ErrorCode.NONE, message);
     } else if (message instanceof HealthMessage.TransactionalIdResult result) {

@@ -3,6 +3,7 @@ package io.verdict.client;
 import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
+import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.transaction.TransactionHandle;
@@ -70,6 +71,11 @@ public record ToolRequests(VerdictAdmin admin) {
   /** Asks one node what it observes. It needs cluster version 2. */
   public CompletableFuture<NodeHealth> getNodeHealth(int nodeId) {
     return admin.startCall((calls, call) -> calls.getNodeHealth(call, nodeId));
+  }
+
+  /** Asks one node which groups it leads. The result is empty for a node of an older release. */
+  public CompletableFuture<Optional<GroupStates>> getGroupStates(int nodeId) {
+    return admin.startCall((calls, call) -> calls.getGroupStates(call, nodeId));
   }
 
   /** Returns the transactional id of a transaction's producer. It needs DESCRIBE on the cluster. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.server.health.ClusterSurvey;
 import io.verdict.server.health.Diagnosis;
@@ -47,8 +48,28 @@ class HealthSurveyTest {
     assertThat(findProblems()).extracting(Problem::kind).contains(Problem.Kind.NO_QUORUM);
   }
 
-  private List<Problem> findProblems() {
+  @Test
+  void reportsGroupsBetweenTwoLeaders() {
     Resolver client = new Resolver(scenario.context, scenario.cluster, "health");
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(findProblems(client)).isEmpty();
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof RaftMessage.Vote ? SimulatedNetwork.Interceptor.DROP : 0);
+    scenario.deposeLeaders();
+    // The client's evidence of each quorum outlasts this.
+    scenario.runFor(Duration.ofMillis(100));
+
+    assertThat(findProblems(client))
+        .extracting(problem -> problem.kind().getStatus())
+        .contains(Problem.Status.DEGRADED);
+  }
+
+  private List<Problem> findProblems() {
+    return findProblems(new Resolver(scenario.context, scenario.cluster, "health"));
+  }
+
+  private List<Problem> findProblems(Resolver client) {
     // The response timeout is in real time, and every node answers.
     CompletableFuture<ClusterSurvey> survey =
         new SurveyCollector(client.admin, Duration.ofMinutes(5)).collectSurvey();

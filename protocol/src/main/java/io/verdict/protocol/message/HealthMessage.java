@@ -54,4 +54,27 @@ public sealed interface HealthMessage extends Message {
   @Tag(5)
   record TransactionalIdResult(long requestId, ErrorCode error, @Nullable String transactionalId)
       implements HealthMessage {}
+
+  /** Asks the receiving node which groups it leads. It needs wire version 3. */
+  @Tag(10)
+  record GetGroupStates(long requestId) implements HealthMessage {}
+
+  /**
+   * Answers {@link GetGroupStates}.
+   *
+   * @param controllerIds the controllers in its configuration, in ascending order
+   * @param partitionIds the partitions in its metadata of {@code metadataVersion}, or null unless
+   *     it is a controller
+   */
+  @Tag(11)
+  record GroupStates(
+      long requestId,
+      List<LedGroup> ledGroups,
+      List<Integer> controllerIds,
+      long metadataVersion,
+      @Nullable List<Integer> partitionIds)
+      implements HealthMessage {}
+
+  /** A group that the sender leads with a quorum. */
+  record LedGroup(int groupId, boolean fullyReplicated) {}
 }

@@ -91,6 +91,11 @@ public record ReplicationTiming(Timing timing) {
     return 3 * timing.getDurableResponseNanos();
   }
 
+  /** Returns how long a follower that counts as caught up may lack a committed entry. */
+  public long getReplicaLagNanos() {
+    return 2 * timing.getDurableResponseNanos();
+  }
+
   /** Returns how long a leader's disk, or its commit index, may make no progress. */
   public long getStallTimeoutNanos() {
     return 2 * getContactTimeoutNanos();

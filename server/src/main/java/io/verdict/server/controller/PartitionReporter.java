@@ -30,7 +30,6 @@ public final class PartitionReporter {
   private static final long REPEAT_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private static final long LOAD_INTERVAL_SECONDS = 2;
-  private static final long MAX_CAUGHT_UP_LAG = 256;
 
   private static final class Appointment {
     PartitionMetadata partition;
@@ -153,8 +152,7 @@ public final class PartitionReporter {
     appointment.lastServingNanos = nowNanos;
     List<Integer> caughtUpNodeIds = new ArrayList<>();
     for (int nodeId : partition.replicaNodeIds()) {
-      long lag = nodeId == partition.leaderId() ? 0 : replica.getReplicaLag(nodeId);
-      if (lag >= 0 && lag <= MAX_CAUGHT_UP_LAG) {
+      if (replica.isInSync(nodeId)) {
         caughtUpNodeIds.add(nodeId);
       }
     }

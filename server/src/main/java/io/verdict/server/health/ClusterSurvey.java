@@ -2,9 +2,16 @@ package io.verdict.server.health;
 
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.HealthMessage.GroupStates;
+import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +27,75 @@ public record ClusterSurvey(ClusterStatus cluster, List<Node> nodes, List<Blocke
    *
    * @param status null if it did not answer in time
    * @param health null in that case too, and while the cluster version is 1
+   * @param groups null in that case too, and for a node whose wire version is below 3
    */
-  public record Node(int id, @Nullable NodeStatus status, @Nullable NodeHealth health) {}
+  public record Node(
+      int id,
+      @Nullable NodeStatus status,
+      @Nullable NodeHealth health,
+      @Nullable GroupStates groups) {
+    int countUnderReplicatedGroups() {
+      if (groups != null) {
+        return (int) groups.ledGroups().stream().filter(group -> !group.fullyReplicated()).count();
+      }
+      return status == null ? 0 : status.underReplicatedGroupCount();
+    }
+  }
 
   /** A transaction that holds back readers, with as much about its producer as is known. */
   public record Blocker(OpenTransaction transaction, String owner) {}
 
   /** Returns the partitions that no answering node leads with a quorum. */
   public int countOfflinePartitions() {
+    // A deposed leader reports its group for a while too, so the groups are counted by id.
+    Set<Integer> servedIds =
+        listLedGroupIds().filter(GroupIds::isPartition).collect(Collectors.toSet());
+    int unservedCount =
+        (int) listPartitionIds().stream().filter(groupId -> !servedIds.contains(groupId)).count();
     return Math.max(
-        0, cluster.partitionCount() - nodes.stream().mapToInt(this::countServedPartitions).sum());
+        0,
+        Math.max(unservedCount, cluster.partitionCount() - servedIds.size())
+            - listOlderNodes().mapToInt(this::countServedPartitions).sum());
+  }
+
+  /** Returns how many of the metadata log and the shards no answering node leads with a quorum. */
+  int countLeaderlessElectedGroups() {
+    int ledCount =
+        (int)
+            listLedGroupIds().filter(groupId -> !GroupIds.isPartition(groupId)).distinct().count();
+    return Math.max(
+        0,
+        cluster.getElectedLeaders().size()
+            - ledCount
+            - listOlderNodes().mapToInt(this::countServedElectedGroups).sum());
+  }
+
+  private Stream<GroupStates> listGroupStates() {
+    return nodes.stream().flatMap(node -> Stream.ofNullable(node.groups));
+  }
+
+  private Stream<Integer> listLedGroupIds() {
+    return listGroupStates().flatMap(states -> states.ledGroups().stream()).map(LedGroup::groupId);
+  }
+
+  /** The controllers' list includes the topics that this client may not describe. */
+  private List<Integer> listPartitionIds() {
+    return listGroupStates()
+        .filter(states -> states.partitionIds() != null)
+        .max(Comparator.comparingLong(GroupStates::metadataVersion))
+        .map(GroupStates::partitionIds)
+        .orElse(List.of());
+  }
+
+  /** Returns the nodes that report only how many groups they lead. */
+  private Stream<Node> listOlderNodes() {
+    return nodes.stream().filter(node -> node.groups == null);
+  }
+
+  private int countServedElectedGroups(Node node) {
+    return node.status == null || !cluster.isController(node.id)
+        ? 0
+        : Math.max(0, node.status.servingGroupCount() - countServedPartitions(node));
   }
 
   private int countServedPartitions(Node node) {

@@ -13,11 +13,13 @@ import io.verdict.server.health.Problem.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Derives a cluster's problems from a survey. */
 public final class Diagnosis {
@@ -31,6 +33,7 @@ public final class Diagnosis {
     this.survey = survey;
     cluster = survey.cluster();
     checkControllers();
+    checkControllerLists();
     checkPartitions();
     checkVersion();
     survey.nodes().forEach(this::checkNode);
@@ -73,6 +76,14 @@ public final class Diagnosis {
               ? " Every controller answers, so check the network between them."
               : " Of %d controllers, %s do not answer.".formatted(controllerCount, missingIds);
       problems.add(new Problem(Kind.NO_QUORUM, null, effect + cause));
+    } else if (survey.countLeaderlessElectedGroups() > 0) {
+      problems.add(
+          new Problem(
+              Kind.LEADER_MISSING,
+              null,
+              "%d of the controllers' %d logs have no leader to confirm that their replicas have caught up."
+                  .formatted(
+                      survey.countLeaderlessElectedGroups(), cluster.getElectedLeaders().size())));
     }
     List<Integer> fullIds =
         findControllers(node -> node.health() != null && node.health().diskFull());
@@ -82,6 +93,27 @@ public final class Diagnosis {
               Kind.NO_DISK_SPACE,
               null,
               "Commits are refused: the disks of controllers %s are full.".formatted(fullIds)));
+    }
+  }
+
+  /** A leader judges its group's voters by its own list. */
+  private void checkControllerLists() {
+    Map<List<Integer>, List<Integer>> nodeIdsByList = new LinkedHashMap<>();
+    for (Node node : survey.nodes()) {
+      if (node.groups() != null) {
+        nodeIdsByList
+            .computeIfAbsent(node.groups().controllerIds(), unused -> new ArrayList<>())
+            .add(node.id());
+      }
+    }
+    if (nodeIdsByList.size() > 1) {
+      problems.add(
+          new Problem(
+              Kind.CONTROLLERS_DIFFER,
+              null,
+              nodeIdsByList.entrySet().stream()
+                  .map(entry -> "nodes %s list %s".formatted(entry.getValue(), entry.getKey()))
+                  .collect(Collectors.joining("; ", "The setting controllers differs: ", "."))));
     }
   }
 
@@ -118,12 +150,12 @@ public final class Diagnosis {
     if (!isInContact(node.id())) {
       addNodeProblem(Kind.NODE_ISOLATED, node.id(), "answers, but the controllers do not hear it");
     }
-    if (status.underReplicatedGroupCount() > 0) {
+    if (node.countUnderReplicatedGroups() > 0) {
       addNodeProblem(
           Kind.UNDER_REPLICATED,
           node.id(),
           "leads %d groups with a missing or lagging replica"
-              .formatted(status.underReplicatedGroupCount()));
+              .formatted(node.countUnderReplicatedGroups()));
     }
     NodeHealth health = node.health();
     if (health != null) {

@@ -29,6 +29,9 @@ public record Problem(
     DISK_FULL(Status.DEGRADED),
     LINK_FAILED(Status.DEGRADED),
     UNDER_REPLICATED(Status.DEGRADED),
+    /** Only a group's leader knows whether its replicas have caught up. */
+    LEADER_MISSING(Status.DEGRADED),
+    CONTROLLERS_DIFFER(Status.DEGRADED),
     /** An application may keep a transaction open on purpose, so this forbids no maintenance. */
     READERS_BLOCKED(Status.HEALTHY),
     /** A rolling upgrade waits for health after each node. */

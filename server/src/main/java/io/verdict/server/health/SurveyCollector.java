@@ -8,7 +8,9 @@ import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.PastedText;
 import io.verdict.protocol.message.BrokerMessage;
+import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.server.health.ClusterSurvey.Blocker;
@@ -30,8 +32,8 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
 
   /**
    * A survey is not atomic: it misses a leader that answers late or has just been replaced. So a
-   * second one, on open connections, must confirm an outage that the silent controllers do not
-   * explain.
+   * second one, on open connections, must confirm an outage or a missing leader that the silent
+   * controllers do not explain.
    */
   public CompletableFuture<ClusterSurvey> collectSurvey() {
     return queryCluster()
@@ -45,7 +47,8 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
             .filter(node -> node.status() != null && survey.cluster().isController(node.id()))
             .count();
     return 2 * answerCount > survey.cluster().controllers().size()
-        && new Diagnosis(survey).getStatus() == Problem.Status.OUTAGE;
+        && (new Diagnosis(survey).getStatus() == Problem.Status.OUTAGE
+            || survey.countLeaderlessElectedGroups() > 0);
   }
 
   private CompletableFuture<ClusterSurvey> queryCluster() {
@@ -66,10 +69,23 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
         cluster.clusterVersion() >= Versions.V2
             ? limitWait(new ToolRequests(admin).getNodeHealth(nodeId))
             : completedFuture(Optional.empty());
-    return limitWait(new ToolRequests(admin).getNodeStatusAsync(nodeId))
-        .thenCombine(
-            healthResponse,
-            (status, health) -> new Node(nodeId, status.orElse(null), health.orElse(null)));
+    CompletableFuture<Optional<NodeStatus>> statusResponse =
+        limitWait(new ToolRequests(admin).getNodeStatusAsync(nodeId));
+    CompletableFuture<Optional<Optional<GroupStates>>> groupsResponse =
+        limitWait(new ToolRequests(admin).getGroupStates(nodeId));
+    return CompletableFuture.allOf(statusResponse, healthResponse, groupsResponse)
+        .thenApply(
+            unused ->
+                groupsResponse
+                    .join()
+                    .map(
+                        groups ->
+                            new Node(
+                                nodeId,
+                                statusResponse.join().orElse(null),
+                                healthResponse.join().orElse(null),
+                                groups.orElse(null)))
+                    .orElseGet(() -> new Node(nodeId, null, null, null)));
   }
 
   private CompletableFuture<List<Blocker>> describeBlockers(List<Node> nodes) {

@@ -4,9 +4,15 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.message.HealthMessage.CallReport;
+import io.verdict.protocol.message.HealthMessage.GetGroupStates;
 import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
+import io.verdict.protocol.message.HealthMessage.GroupStates;
+import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
@@ -45,7 +51,35 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
                     results -> reportHealth(connection, request, results)));
     context
         .dispatcher()
+        .register(
+            GetGroupStates.class,
+            (connection, request) ->
+                loops.collectResults(
+                    loop -> loop.raft().listLedGroups(),
+                    groups -> reportGroupStates(connection, request, groups)));
+    context
+        .dispatcher()
         .register(CallReport.class, (connection, report) -> addCalls(context.metrics(), report));
+  }
+
+  private void reportGroupStates(
+      Connection connection, GetGroupStates request, List<List<LedGroup>> groupsByLoop) {
+    LoopContext context = loops.context();
+    ClusterMetadata metadata = context.cluster().getMetadata();
+    List<Integer> controllerIds =
+        Objects.requireNonNull(context.cluster().getDescription()).controllers().stream()
+            .map(ClusterDescription.Controller::nodeId)
+            .sorted()
+            .toList();
+    connection.send(
+        new GroupStates(
+            request.requestId(),
+            groupsByLoop.stream().flatMap(List::stream).toList(),
+            controllerIds,
+            metadata.getVersion(),
+            controllerIds.contains(context.identity().nodeId())
+                ? metadata.getPartitions().stream().map(PartitionMetadata::groupId).toList()
+                : null));
   }
 
   private static void addCalls(LoopMetrics metrics, CallReport report) {

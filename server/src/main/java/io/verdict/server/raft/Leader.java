@@ -35,6 +35,7 @@ final class Leader implements Role {
   private final long termStartIndex;
 
   private final long startNanos;
+  private final SettledIndex settledIndex;
 
   private boolean voter;
   private long sequence;
@@ -65,6 +66,8 @@ final class Leader implements Role {
     startNanos = host.getNowNanos();
     commitProgressNanos = startNanos;
     polledCommitIndex = log.getCommitIndex();
+    settledIndex =
+        new SettledIndex(host.getTiming().getReplicaLagNanos(), termStartIndex, startNanos);
   }
 
   /** Appends the first entry of the term. */
@@ -329,6 +332,7 @@ final class Leader implements Role {
       active = true;
     }
     detectCommitStall(nowNanos, commitIndex);
+    settledIndex.recordCommitIndex(commitIndex, nowNanos);
     return active || membershipMayDiffer || commitIndex < releasedIndex || confirmationRequested;
   }
 
@@ -359,12 +363,14 @@ final class Leader implements Role {
     return voter
         && log.isMembershipCommitted()
         && replicators.stream()
-            .allMatch(
-                replicator ->
-                    replicator.isVoter()
-                        && replicator.isHealthy()
-                        && replicator.getMatchIndex()
-                            >= Math.max(termStartIndex, log.getCommitIndex() - MAX_HEALTHY_LAG));
+            .allMatch(replicator -> replicator.isVoter() && isInSync(replicator));
+  }
+
+  /** Unlike {@link #isCaughtUp}, this tolerates the delays of a healthy follower. */
+  boolean isInSync(Replicator replicator) {
+    return replicator.isHealthy()
+        && replicator.getMatchIndex() >= settledIndex.getIndex(host.getNowNanos())
+        && replicator.getMatchIndex() >= log.getCommitIndex() - MAX_HEALTHY_LAG;
   }
 
   private void changeMembership() {

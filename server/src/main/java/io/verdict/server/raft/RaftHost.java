@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.RaftMessage.Append;
@@ -196,15 +197,22 @@ public final class RaftHost implements ReplicaHost {
   public record LeaderCounts(int servingCount, int underReplicatedCount) {}
 
   public LeaderCounts countLeaders() {
-    int servingCount = 0;
-    int underReplicatedCount = 0;
+    List<LedGroup> groups = listLedGroups();
+    return new LeaderCounts(
+        groups.size(), (int) groups.stream().filter(group -> !group.fullyReplicated()).count());
+  }
+
+  /** Returns the groups that this loop leads with a quorum. */
+  public List<LedGroup> listLedGroups() {
+    List<LedGroup> groups = new ArrayList<>();
     for (RaftReplica replica : replicas.values()) {
       if (replica.hasQuorum()) {
-        servingCount++;
-        underReplicatedCount += requireNonNull(replica.getLeader()).isFullyReplicated() ? 0 : 1;
+        groups.add(
+            new LedGroup(
+                replica.getGroupId(), requireNonNull(replica.getLeader()).isFullyReplicated()));
       }
     }
-    return new LeaderCounts(servingCount, underReplicatedCount);
+    return groups;
   }
 
   /** Returns the most committed entries that a reachable follower of this loop's leaders lacks. */

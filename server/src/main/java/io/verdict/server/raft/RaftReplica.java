@@ -482,6 +482,15 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
+  public boolean isInSync(int nodeId) {
+    if (!(role instanceof Leader leader)) {
+      return false;
+    }
+    Replicator replicator = leader.findReplicator(nodeId);
+    return replicator == null ? nodeId == host.getNodeId() : leader.isInSync(replicator);
+  }
+
+  @Override
   public LogReader getLogReader() {
     return retentionPin;
   }

@@ -78,6 +78,9 @@ public interface Replica {
   /** Returns how many committed entries the leader knows {@code nodeId} to lack, or -1. */
   long getReplicaLag(int nodeId);
 
+  /** Returns whether this replica leads, and {@code nodeId} lacks at most a few recent entries. */
+  boolean isInSync(int nodeId);
+
   LogReader getLogReader();
 
   /**

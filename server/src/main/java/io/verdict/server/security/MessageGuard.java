@@ -70,6 +70,7 @@ import io.verdict.protocol.message.GatewayMessage.ProbeLeader;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.HealthMessage.CallReport;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
+import io.verdict.protocol.message.HealthMessage.GetGroupStates;
 import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.Message;
@@ -105,7 +106,7 @@ public final class MessageGuard {
     // These reveal the nodes only; the publisher applies MetadataFilter to a subscription.
     allowAuthenticated(
         GetDescription.class, Ping.class, Subscribe.class, Poll.class, GetNodeStatus.class);
-    allowAuthenticated(GetNodeHealth.class, CallReport.class);
+    allowAuthenticated(GetNodeHealth.class, GetGroupStates.class, CallReport.class);
     // The broker or shard checks these against the principal that opened the producer epoch.
     allowAuthenticated(
         ProducerPing.class,

@@ -41,6 +41,7 @@ class MessageGuardTest {
             "MetadataUpdate",
             "NodeStatus",
             "NodeHealth",
+            "GroupStates",
             "TransactionalIdResult",
             "OpenProducerResponse",
             "OpenTransactionList",
