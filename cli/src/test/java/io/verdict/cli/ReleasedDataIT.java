@@ -81,6 +81,7 @@ class ReleasedDataIT {
       }
       cluster.processes().startCluster();
 
+      new ReleasedVersion2Data(cluster, handles).checkData();
       for (String phase : PHASES) {
         checkRecords(cluster, phase);
         checkOutcomes(

@@ -47,6 +47,9 @@ final class ReleasedDataWriter {
 
   /** Writes both phases, and kills the cluster while a transaction is open. */
   void writeData() throws IOException {
+    ReleasedVersion2Data version2Data = new ReleasedVersion2Data(cluster, handles);
+    version2Data.writeTopics();
+    version2Data.declareLoss();
     for (String phase : PHASES) {
       try (VerdictAdmin admin = cluster.openAdmin();
           VerdictProducer<String, String> producer = openProducer(phase)) {
