@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 final class Bootstrapper implements ConnectionHandler {
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** A further attempt reaches another IP address of the same host name. */
+  private static final long REPETITION_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   private record Attempt(Address address, Connection connection, long startNanos) {}
 
   private final EventLoop loop;
@@ -65,7 +68,11 @@ final class Bootstrapper implements ConnectionHandler {
     for (int count = 0; count < addresses.size(); count++) {
       Address address = addresses.get(nextIndex);
       nextIndex = (nextIndex + 1) % addresses.size();
-      if (attempts.stream().noneMatch(attempt -> attempt.address.equals(address))) {
+      if (attempts.stream()
+          .noneMatch(
+              attempt ->
+                  attempt.address.equals(address)
+                      && loop.getActiveNanos() - attempt.startNanos < REPETITION_INTERVAL_NANOS)) {
         Connection connection = loop.connect(address, GroupIds.METADATA, this);
         attempts.add(new Attempt(address, connection, loop.getActiveNanos()));
         connection.send(new GetDescription());

@@ -29,6 +29,7 @@ import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.trace.Tracer;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -59,6 +60,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   private @Nullable Peer peer;
   private @Nullable Initiator initiator;
+
+  private @Nullable HostAddresses hostAddresses;
+  private @Nullable InetAddress connectedAddress;
 
   /** Not null if the peer is a client of this node. */
   private @Nullable ClientLimits clientLimits;
@@ -98,8 +102,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
             groupId);
     Initiator initiator = new Initiator(loop, address, credentials, hello, connection::abort);
     connection.initiator = initiator;
+    connection.hostAddresses = loop.network.getHostAddresses(address);
     loop.network.resolveAddress(
-        address, resolved -> loop.execute(() -> connection.connectChannel(resolved, initiator)));
+        address,
+        resolved ->
+            loop.execute(
+                () ->
+                    connection.connectChannel(
+                        address, resolved, /* wasRefused= */ false, initiator)));
     return connection;
   }
 
@@ -216,12 +226,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  private void connectChannel(InetSocketAddress address, Initiator handshake) {
+  /** Tries {@code candidates} in order; {@code wasRefused} describes the earlier ones. */
+  private void connectChannel(
+      Address address, List<InetAddress> candidates, boolean wasRefused, Initiator handshake) {
     if (closed) {
       return;
     }
-    if (address.isUnresolved()) {
-      abort(CloseReason.LOST, "Cannot resolve host " + address.getHostString());
+    if (candidates.isEmpty()) {
+      abort(CloseReason.LOST, "Cannot resolve host " + address.host());
       return;
     }
     Channel newChannel;
@@ -231,28 +243,36 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       abort(CloseReason.LOST, "Cannot create a socket: " + failure.getMessage());
       return;
     }
-    attachChannel(newChannel);
+    channel = newChannel;
     // Registration is synchronous on the loop's own thread. If it fails, so does the connect.
     loop.ioLoop.register(newChannel);
     newChannel
-        .connect(address)
+        .connect(new InetSocketAddress(candidates.get(0), address.port()))
         .addListener(
             result -> {
               if (result.isSuccess()) {
+                connectedAddress = candidates.get(0);
+                attachChannel(newChannel);
                 handshake.startHandshake(newChannel);
+                return;
+              }
+              boolean isRefused = wasRefused || isRefusal(result.cause());
+              if (candidates.size() > 1 && newChannel.isRegistered()) {
+                newChannel.close();
+                connectChannel(
+                    address, candidates.subList(1, candidates.size()), isRefused, handshake);
               } else {
                 abort(
-                    classifyConnectFailure(result.cause()),
+                    isRefused ? CloseReason.REFUSED : CloseReason.LOST,
                     String.valueOf(result.cause().getMessage()));
               }
             });
   }
 
   /** Timeouts are ConnectExceptions too, and only the message tells them from a refusal. */
-  private static CloseReason classifyConnectFailure(Throwable cause) {
-    boolean refused =
-        cause instanceof ConnectException && String.valueOf(cause.getMessage()).contains("refused");
-    return refused ? CloseReason.REFUSED : CloseReason.LOST;
+  private static boolean isRefusal(Throwable cause) {
+    return cause instanceof ConnectException
+        && String.valueOf(cause.getMessage()).contains("refused");
   }
 
   private void attachChannel(Channel newChannel) {
@@ -353,6 +373,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   private void completeHandshake(Peer remotePeer) {
     cancelHandshakeTimer();
+    if (hostAddresses != null) {
+      hostAddresses.recordHandshake(connectedAddress);
+    }
     peer = remotePeer;
     socket = SocketTransport.findPlainSocket(requireNonNull(channel), this);
     loop.addFlushTask(flushTask);
@@ -415,6 +438,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   /** Closes the socket without writing what is buffered. */
   private void abort(CloseReason reason, String detail) {
+    if (hostAddresses != null && peer == null && !closed) {
+      hostAddresses.recordHandshake(null);
+    }
     markClosed(reason, detail);
     if (channel != null && channel.isRegistered()) {
       channel.close();

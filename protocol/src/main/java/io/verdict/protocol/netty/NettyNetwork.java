@@ -22,15 +22,20 @@ import io.verdict.protocol.net.PacketCounts;
 import io.verdict.protocol.security.Authenticator;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -49,6 +54,10 @@ public final class NettyNetwork implements Network {
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_RESOLUTIONS = 65_536;
 
+  /** Tests replace it. */
+  volatile Function<String, List<InetAddress>> hostLookup = NettyNetwork::lookUpHost;
+
+  private final Map<Address, HostAddresses> hostAddresses = new ConcurrentHashMap<>();
   private final List<NettyLoop> loops = new ArrayList<>();
   private final Consumer<Throwable> fatalErrorHandler;
   private final ThreadPoolExecutor resolver;
@@ -258,10 +267,24 @@ public final class NettyNetwork implements Network {
     }
   }
 
+  HostAddresses getHostAddresses(Address address) {
+    return hostAddresses.computeIfAbsent(address, unused -> new HostAddresses());
+  }
+
+  private static List<InetAddress> lookUpHost(String host) {
+    try {
+      return List.of(InetAddress.getAllByName(host));
+    } catch (UnknownHostException unknown) {
+      return List.of();
+    }
+  }
+
   /** Calls {@code callback} on any thread; a DNS lookup must not block an event loop. */
-  void resolveAddress(Address address, Consumer<InetSocketAddress> callback) {
+  void resolveAddress(Address address, Consumer<List<InetAddress>> callback) {
     Runnable resolution =
-        () -> callback.accept(new InetSocketAddress(address.host(), address.port()));
+        () ->
+            callback.accept(
+                getHostAddresses(address).orderAddresses(hostLookup.apply(address.host())));
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       resolution.run();
     } else {

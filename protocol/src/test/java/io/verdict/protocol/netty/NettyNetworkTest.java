@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.util.NetUtil;
 import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.Message;
@@ -93,6 +94,29 @@ class NettyNetworkTest {
       assertThat(clientHandler.messages.take()).isEqualTo(REQUEST);
       assertThat(serverHandler.threadName).isEqualTo("server-loop-" + groupId % 3);
     }
+  }
+
+  @Test
+  void connectsToTheSecondAddressOfAHostIfTheFirstRefuses() throws Exception {
+    List<InetAddress> addresses = List.of(NetUtil.LOCALHOST6, NetUtil.LOCALHOST4);
+    client.hostLookup = host -> addresses;
+    address = new Address("cluster.invalid", address.port());
+
+    connectAndSend(0, REQUEST);
+
+    assertThat(clientHandler.messages.poll(20, SECONDS)).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void rotatesAddressesUntilOneWorks() throws Exception {
+    InetAddress silent = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    InetAddress working = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    HostAddresses host = new HostAddresses();
+
+    assertThat(host.orderAddresses(List.of(silent, working))).startsWith(silent);
+    assertThat(host.orderAddresses(List.of(silent, working))).startsWith(working);
+    host.recordHandshake(working);
+    assertThat(host.orderAddresses(List.of(silent, working))).startsWith(working);
   }
 
   @Test
