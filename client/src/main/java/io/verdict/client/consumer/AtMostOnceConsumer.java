@@ -3,8 +3,10 @@ package io.verdict.client.consumer;
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
 import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.KafkaProperties;
+import io.verdict.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -30,6 +34,7 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -53,10 +58,13 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
   private final OutcomeResolver resolver;
   private final RecordHandler<K, V> handler;
   private final Executor executor;
-  private final CompletedRanges completedRanges;
+  private final CompletedRanges<K, V> completedRanges;
 
   /** The poll whose offsets are not committed yet. It is finished before the next one. */
   private ConsumerRecords<K, V> records = ConsumerRecords.empty();
+
+  /** The part of {@link #records} to handle, or null until that is known. */
+  private @Nullable Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted;
 
   private List<Delivery<K, V>> deliveries = List.of();
 
@@ -65,6 +73,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       Consumer<?, ?> rangeStore,
       OutcomeProducer<?, ?> producer,
       OutcomeResolver resolver,
+      Function<String, Optional<UUID>> findTopicId,
       Collection<String> topics,
       RecordHandler<K, V> handler,
       Executor executor) {
@@ -74,7 +83,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     this.resolver = resolver;
     this.handler = handler;
     this.executor = executor;
-    completedRanges = new CompletedRanges(consumer, rangeStore);
+    completedRanges = new CompletedRanges<>(consumer, rangeStore, findTopicId);
     consumer.subscribe(topics, completedRanges);
   }
 
@@ -107,6 +116,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
     List<AutoCloseable> opened = new ArrayList<>();
     try {
+      VerdictAdmin admin = addResource(opened, VerdictAdmin.open(connection));
       return new AtMostOnceConsumer<>(
           addResource(opened, new KafkaConsumer<K, V>(consumerProperties)),
           addResource(
@@ -117,7 +127,8 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
               opened,
               VerdictProducer.open(
                   connection, new ByteArraySerializer(), new ByteArraySerializer())),
-          addResource(opened, VerdictAdmin.open(connection)),
+          admin,
+          topic -> findTopicId(admin, topic),
           topics,
           handler,
           executor);
@@ -143,23 +154,26 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
         return 0;
       }
     }
+    if (admitted == null) {
+      admitted = completedRanges.admitRecords(records);
+    }
     if (deliveries.isEmpty()) {
-      completedRanges.loadRanges(records);
-      List<Delivery<K, V>> created = new ArrayList<>();
-      records.forEach(record -> created.add(new Delivery<>(record, handler)));
-      deliveries = created;
+      deliveries =
+          admitted.values().stream()
+              .flatMap(List::stream)
+              .map(record -> new Delivery<>(record, handler, completedRanges.findRange(record)))
+              .toList();
     }
     runStep(delivery -> delivery.advanceClaim(producer, resolver));
     if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
       sleepBeforeRetry();
       return 0;
     }
-    runStep(
-        delivery ->
-            CompletableFuture.runAsync(() -> delivery.callHandler(completedRanges), executor));
-    commitOffsets();
+    runStep(delivery -> CompletableFuture.runAsync(delivery::callHandler, executor));
+    commitOffsets(completedRanges.storeRanges(admitted));
     int recordCount = deliveries.size();
     records = ConsumerRecords.empty();
+    admitted = null;
     deliveries = List.of();
     return recordCount;
   }
@@ -185,14 +199,18 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     }
   }
 
-  private void commitOffsets() {
-    Map<TopicPartition, OffsetAndMetadata> endOffsets = new HashMap<>();
-    for (TopicPartition partition : records.partitions()) {
-      List<ConsumerRecord<K, V>> partitionRecords = records.records(partition);
-      ConsumerRecord<K, V> last = partitionRecords.get(partitionRecords.size() - 1);
-      endOffsets.put(partition, new OffsetAndMetadata(last.offset() + 1, last.leaderEpoch(), ""));
+  private static Optional<UUID> findTopicId(VerdictAdmin admin, String topic) {
+    try {
+      return Optional.of(admin.describeTopic(topic).topicId());
+    } catch (VerdictException failure) {
+      if (failure.getErrorCode() == ErrorCode.UNKNOWN_TOPIC) {
+        return Optional.empty();
+      }
+      throw new KafkaException("Cannot describe topic '" + topic + "'", failure);
     }
-    completedRanges.storeRanges(endOffsets);
+  }
+
+  private void commitOffsets(Map<TopicPartition, OffsetAndMetadata> endOffsets) {
     try {
       consumer.commitSync(endOffsets);
     } catch (CommitFailedException | RebalanceInProgressException rebalance) {

@@ -1,11 +1,17 @@
 package io.verdict.client.consumer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -13,97 +19,167 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
- * For each partition, a range of offsets whose records were all processed or reconciled. It keeps a
- * replay from reporting the whole history for reconciliation. The ranges are stored as the offsets
- * of a second group, which a reset of the first does not touch.
+ * For each partition, a {@link CompletedRange}. It keeps a replay from reporting the whole history
+ * for reconciliation. The ranges are stored as the offsets of a second group, which a reset of the
+ * first does not touch.
  *
- * <p>A range has a start, because an operator may have skipped records. Every range ever stored
- * remains true, so a lost or overwritten one only causes more reconciliation.
+ * <p>A range has a start, because an operator may have skipped records. A lost or overwritten range
+ * only causes more reconciliation.
+ *
+ * <p>Kafka's consumer names a topic only by its name. Records count as those of a topic id if the
+ * name had that id both before and after their fetch.
  */
-final class CompletedRanges implements ConsumerRebalanceListener {
-  private static final Pattern START_OFFSET = Pattern.compile("\\d{1,18}");
+final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
+  private static final Pattern TOPIC_ID = Pattern.compile(CompletedRange.TOPIC_ID_PATTERN);
 
-  private final Consumer<?, ?> source;
+  private final Consumer<K, V> source;
   private final Consumer<?, ?> store;
-  private final Map<TopicPartition, Range> ranges = new HashMap<>();
+  private final Function<String, Optional<UUID>> findTopicId;
 
-  /** From where this consumer has read each partition without a gap. */
-  private final Map<TopicPartition, Long> startOffsets = new HashMap<>();
+  /** As they were before the latest fetch. */
+  private final Map<TopicPartition, UUID> topicIds = new HashMap<>();
 
-  /** The end is exclusive. */
-  private record Range(long startOffset, long endOffset) {
-    /** Returns the union if it has no gap, and otherwise the later range. */
-    Range mergeRange(Range other) {
-      if (startOffset > other.startOffset) {
-        return other.mergeRange(this);
-      }
-      return endOffset < other.startOffset
-          ? other
-          : new Range(startOffset, Math.max(endOffset, other.endOffset));
-    }
-  }
+  private final Map<TopicPartition, CompletedRange> ranges = new HashMap<>();
 
-  CompletedRanges(Consumer<?, ?> source, Consumer<?, ?> store) {
+  /** What was completed since the assignment, which may not have reached the stored range yet. */
+  private final Map<TopicPartition, CompletedRange> ownRanges = new HashMap<>();
+
+  /** From where this consumer reads each partition's current or next records without a gap. */
+  private final Map<TopicPartition, Long> readOffsets = new HashMap<>();
+
+  CompletedRanges(
+      Consumer<K, V> source, Consumer<?, ?> store, Function<String, Optional<UUID>> findTopicId) {
     this.source = source;
     this.store = store;
+    this.findTopicId = findTopicId;
   }
 
-  /** Reads the ranges of the partitions that return their first records since their assignment. */
-  void loadRanges(ConsumerRecords<?, ?> records) {
-    Set<TopicPartition> partitions = new HashSet<>(records.partitions());
-    partitions.removeIf(startOffsets::containsKey);
-    if (partitions.isEmpty()) {
-      return;
-    }
-    Map<TopicPartition, OffsetAndMetadata> groupOffsets = source.committed(partitions);
-    Map<TopicPartition, OffsetAndMetadata> storedOffsets = store.committed(partitions);
-    for (TopicPartition partition : partitions) {
-      OffsetAndMetadata stored = storedOffsets.get(partition);
-      if (stored != null && START_OFFSET.matcher(stored.metadata()).matches()) {
-        ranges.put(partition, new Range(Long.parseLong(stored.metadata()), stored.offset()));
+  /**
+   * Prepares the ranges for {@code polled}, and returns the records to handle. It rewinds the other
+   * partitions. After an exception, nothing has changed.
+   */
+  Map<TopicPartition, List<ConsumerRecord<K, V>>> admitRecords(ConsumerRecords<K, V> polled) {
+    Map<TopicPartition, UUID> currentIds = findTopicIds(polled.partitions());
+    Set<TopicPartition> unloaded = new HashSet<>(currentIds.keySet());
+    unloaded.removeIf(readOffsets::containsKey);
+    Map<TopicPartition, OffsetAndMetadata> groupOffsets =
+        unloaded.isEmpty() ? Map.of() : source.committed(unloaded);
+    Map<TopicPartition, OffsetAndMetadata> storedOffsets =
+        unloaded.isEmpty() ? Map.of() : store.committed(unloaded);
+
+    Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted = new LinkedHashMap<>();
+    for (TopicPartition partition : polled.partitions()) {
+      List<ConsumerRecord<K, V>> records = polled.records(partition);
+      long firstOffset = records.get(0).offset();
+      UUID topicId = currentIds.get(partition);
+      UUID earlierId = topicId == null ? null : topicIds.put(partition, topicId);
+      if (topicId == null || earlierId == null) {
+        source.seek(partition, firstOffset);
+        continue;
       }
-      // Only aborted or deleted records lie between the group's offset and the first record.
-      long firstOffset = records.records(partition).get(0).offset();
-      OffsetAndMetadata groupOffset = groupOffsets.get(partition);
-      startOffsets.put(
-          partition,
-          groupOffset == null ? firstOffset : Math.min(firstOffset, groupOffset.offset()));
+      if (!topicId.equals(earlierId)) {
+        ranges.remove(partition);
+        ownRanges.remove(partition);
+        rewindPartition(partition);
+        continue;
+      }
+      if (unloaded.contains(partition)) {
+        ranges.compute(
+            partition,
+            (key, unused) -> CompletedRange.decodeRange(storedOffsets.get(key), topicId));
+        OffsetAndMetadata groupOffset = groupOffsets.get(partition);
+        if (isOffsetOfAnotherTopic(groupOffset, topicId)) {
+          rewindPartition(partition);
+          continue;
+        }
+        // Only aborted or deleted records lie between the group's offset and the first record.
+        readOffsets.put(partition, groupOffset == null ? firstOffset : groupOffset.offset());
+      }
+      long readOffset = readOffsets.merge(partition, firstOffset, Math::min);
+      for (Map<TopicPartition, CompletedRange> known : List.of(ranges, ownRanges)) {
+        known.computeIfPresent(
+            partition, (unused, range) -> range.excludeReplacedRecords(readOffset, records));
+      }
+      admitted.put(partition, records);
     }
+    return admitted;
   }
 
-  /** Several threads may call this while no other method runs. */
-  boolean containsRecord(ConsumerRecord<?, ?> record) {
-    Range range = ranges.get(new TopicPartition(record.topic(), record.partition()));
-    return range != null
-        && range.startOffset() <= record.offset()
-        && record.offset() < range.endOffset();
+  /** Returns the range that contains an admitted {@code record}, or null. */
+  @Nullable CompletedRange findRange(ConsumerRecord<K, V> record) {
+    CompletedRange range = ranges.get(new TopicPartition(record.topic(), record.partition()));
+    return range != null && range.containsOffset(record.offset()) ? range : null;
   }
 
-  /** Requires that every record before {@code endOffsets} that this consumer polled is complete. */
-  void storeRanges(Map<TopicPartition, OffsetAndMetadata> endOffsets) {
+  /**
+   * Requires that all {@code admitted} records are complete. Returns the offsets for the group to
+   * commit, without those of deleted topics.
+   */
+  Map<TopicPartition, OffsetAndMetadata> storeRanges(
+      Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted) {
+    Map<TopicPartition, UUID> currentIds = findTopicIds(admitted.keySet());
     Map<TopicPartition, OffsetAndMetadata> storedOffsets = new HashMap<>();
-    endOffsets.forEach(
-        (partition, end) -> {
-          Range added =
-              new Range(Objects.requireNonNull(startOffsets.get(partition)), end.offset());
-          Range range = ranges.merge(partition, added, Range::mergeRange);
-          storedOffsets.put(
-              partition,
-              new OffsetAndMetadata(range.endOffset(), Long.toString(range.startOffset())));
+    Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
+    admitted.forEach(
+        (partition, records) -> {
+          UUID topicId = requireNonNull(topicIds.get(partition));
+          if (topicId.equals(currentIds.get(partition))) {
+            CompletedRange added =
+                CompletedRange.coverRecords(
+                    topicId, requireNonNull(readOffsets.get(partition)), records);
+            CompletedRange own = ownRanges.merge(partition, added, CompletedRange::mergeRange);
+            storedOffsets.put(
+                partition, ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange());
+            groupOffsets.put(
+                partition,
+                new OffsetAndMetadata(
+                    added.endOffset(),
+                    records.get(records.size() - 1).leaderEpoch(),
+                    topicId.toString()));
+          }
         });
     store.commitSync(storedOffsets);
+    groupOffsets.forEach((partition, end) -> readOffsets.put(partition, end.offset()));
+    return groupOffsets;
   }
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     onPartitionsRevoked(partitions);
+    topicIds.putAll(findTopicIds(partitions));
   }
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    partitions.forEach(topicIds::remove);
     partitions.forEach(ranges::remove);
-    partitions.forEach(startOffsets::remove);
+    partitions.forEach(ownRanges::remove);
+    partitions.forEach(readOffsets::remove);
+  }
+
+  /** A commit that Kafka's consumer retries can reach a new topic of the same name. */
+  private static boolean isOffsetOfAnotherTopic(@Nullable OffsetAndMetadata offset, UUID topicId) {
+    return offset != null
+        && TOPIC_ID.matcher(offset.metadata()).matches()
+        && !offset.metadata().equals(topicId.toString());
+  }
+
+  private void rewindPartition(TopicPartition partition) {
+    source.seekToBeginning(List.of(partition));
+    readOffsets.put(partition, 0L);
+  }
+
+  private Map<TopicPartition, UUID> findTopicIds(Collection<TopicPartition> partitions) {
+    Map<String, Optional<UUID>> idsByName = new HashMap<>();
+    Map<TopicPartition, UUID> ids = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      idsByName
+          .computeIfAbsent(partition.topic(), findTopicId)
+          .ifPresent(topicId -> ids.put(partition, topicId));
+    }
+    return ids;
   }
 }

@@ -11,6 +11,7 @@ import io.verdict.client.consumer.ReconciliationCause.Reason;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.Limits;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One polled record, from its claim to its handler's return. One thread at a time uses it. */
 final class Delivery<K, V> {
+  /** Far less than the default resolve window, for which a claim outlives the key retention. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+
   private sealed interface State {}
 
   private record Unclaimed(String key) implements State {}
@@ -35,11 +39,20 @@ final class Delivery<K, V> {
 
   private final ConsumerRecord<K, V> record;
   private final RecordHandler<K, V> handler;
+  private final boolean wasCompleted;
   private State state;
 
-  Delivery(ConsumerRecord<K, V> record, RecordHandler<K, V> handler) {
+  /** {@code range} is null unless it contains {@code record}. */
+  Delivery(
+      ConsumerRecord<K, V> record, RecordHandler<K, V> handler, @Nullable CompletedRange range) {
     this.record = record;
     this.handler = handler;
+    wasCompleted = range != null;
+    // A range without an identity may be that of other records, so the claim still decides.
+    if (range != null && range.identity() != null) {
+      state = new Completed();
+      return;
+    }
     try {
       String key = handler.getIdempotencyKey(record);
       Limits.checkKey("idempotencyKey", key);
@@ -63,10 +76,8 @@ final class Delivery<K, V> {
     }
     if (state instanceof Unclaimed unclaimed) {
       try {
-        // No claim precedes its record. A record without a timestamp may be of any age.
         Transaction transaction =
-            producer.beginTransaction(
-                unclaimed.key(), Instant.ofEpochMilli(Math.max(0, record.timestamp())));
+            producer.beginTransaction(unclaimed.key(), getEarliestClaimTime());
         return producer
             .commitTransactionAsync(transaction)
             .thenAccept(outcome -> applyOutcome(unclaimed.key(), outcome));
@@ -83,7 +94,7 @@ final class Delivery<K, V> {
    * Requires that the claim is decided. After an exception, another call retries the
    * reconciliation.
    */
-  void callHandler(CompletedRanges completedRanges) {
+  void callHandler() {
     if (state instanceof Claimed) {
       // Set first, so that not even an Error can lead to a second call.
       state = createUnreconciled(Reason.PROCESSING_FAILED, null);
@@ -97,11 +108,17 @@ final class Delivery<K, V> {
     }
     if (state instanceof Unreconciled unreconciled) {
       ReconciliationCause cause = unreconciled.cause();
-      if (cause.reason() == Reason.PROCESSING_FAILED || !completedRanges.containsRecord(record)) {
+      if (cause.reason() == Reason.PROCESSING_FAILED || !wasCompleted) {
         reconcileRecord(cause);
       }
       state = new Completed();
     }
+  }
+
+  /** No claim precedes its record, but one with no timestamp or a future one may be of any age. */
+  private Instant getEarliestClaimTime() {
+    Instant timestamp = Instant.ofEpochMilli(Math.max(0, record.timestamp()));
+    return timestamp.isAfter(Instant.now().plus(MAX_CLOCK_SKEW)) ? Instant.EPOCH : timestamp;
   }
 
   private void reconcileRecord(ReconciliationCause cause) {

@@ -4,23 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.client.MockVerdictProducer;
+import io.verdict.client.OutcomeProducer;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AtMostOnceConsumerTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
@@ -30,6 +39,11 @@ class AtMostOnceConsumerTest {
   private final List<String> calls = new ArrayList<>();
   private final List<String> failingCalls = new ArrayList<>();
   private MockConsumer<String, String> source;
+  private OutcomeProducer<?, ?> producer = cluster;
+  private Optional<UUID> topicId = Optional.of(new UUID(0, 1));
+  private int leaderEpoch = 1;
+  private long timestamp = 1;
+  private Runnable afterCall = () -> {};
 
   @BeforeEach
   void assignRangeStore() {
@@ -110,6 +124,98 @@ class AtMostOnceConsumerTest {
     assertThat(calls).containsExactly("process a", "process c", "ALREADY_CLAIMED b");
   }
 
+  @Test
+  void doesNotProcessAReconciledRecordInAReplay() {
+    finishPoll(openConsumer(0, ""));
+    finishPoll(openConsumer(0, "now valid"));
+
+    assertThat(calls).containsExactly("INVALID_KEY ");
+  }
+
+  @Test
+  void doesNotProcessACompletedRecordWhoseClaimHasExpired() {
+    timestamp = Instant.now().plusSeconds(600).toEpochMilli();
+    finishPoll(openConsumer(0, "a"));
+    forgetEarlierKeys();
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
+  void doesNotDateAClaimByATimestampThatIsHoursAhead() {
+    timestamp = Instant.now().plus(Duration.ofHours(8)).toEpochMilli();
+    forgetEarlierKeys();
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("CLAIM_UNVERIFIABLE a");
+  }
+
+  @Test
+  @ExpectedToFail("at-most-once-restore-with-future-timestamp: the timestamp postdates the loss")
+  void doesNotProcessAgainAfterARestoreIfTheTimestampWasAhead() {
+    timestamp = Instant.now().plusSeconds(600).toEpochMilli();
+    finishPoll(openConsumer(0, "a"));
+    forgetEarlierKeys();
+    rangeStore.commitSync(Map.of(PARTITION, new OffsetAndMetadata(0)));
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(calls).containsExactly("process a", "CLAIM_UNVERIFIABLE a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, 1", "1, 2, 1", "1, 1, 2"})
+  void handlesOtherRecordsAtCompletedOffsets(long newTopicId, int newEpoch, long newTimestamp) {
+    finishPoll(openConsumer(0, "a", "b", "c"));
+    calls.clear();
+    topicId = Optional.of(new UUID(0, newTopicId));
+    leaderEpoch = newEpoch;
+    timestamp = newTimestamp;
+    claimKey("e");
+
+    finishPoll(openConsumer(0, "d"));
+    finishPoll(openConsumer(1, "e", "f"));
+
+    assertThat(calls).containsExactly("process d", "ALREADY_CLAIMED e", "process f");
+  }
+
+  @Test
+  void commitsNothingForATopicThatWasDeletedDuringAPoll() {
+    afterCall = () -> topicId = Optional.empty();
+
+    finishPoll(openConsumer(0, "a"));
+
+    assertThat(source.committed(Set.of(PARTITION))).isEmpty();
+    assertThat(rangeStore.committed(Set.of(PARTITION))).isEmpty();
+  }
+
+  @Test
+  void readsARecreatedTopicFromItsBeginning() {
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
+    finishPoll(consumer);
+    topicId = Optional.of(new UUID(0, 2));
+    addRecords(1, "c");
+    assertThat(consumer.processRecords(Duration.ZERO)).isZero();
+
+    addRecords(0, "b", "c");
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("process a", "process b", "process c");
+  }
+
+  @Test
+  void claimsTheRecordsOfARangeWithoutAnIdentity() {
+    rangeStore.commitSync(Map.of(PARTITION, new OffsetAndMetadata(3, "0")));
+    claimKey("a");
+    claimKey("c");
+
+    finishPoll(openConsumer(0, "a"));
+    timestamp++;
+    finishPoll(openConsumer(1, "b", "c"));
+
+    assertThat(calls).containsExactly("process b");
+  }
+
   @ParameterizedTest
   @CsvSource({"enable.auto.commit, true", "auto.offset.reset, latest"})
   void refusesAPropertyThatCouldSkipRecords(String name, String value) {
@@ -137,13 +243,55 @@ class AtMostOnceConsumerTest {
     source = new MockConsumer<>("earliest");
     var consumer =
         new AtMostOnceConsumer<>(
-            source, rangeStore, cluster, cluster, List.of("orders"), new Handler(), Runnable::run);
+            source,
+            rangeStore,
+            producer,
+            cluster,
+            topic -> topicId,
+            List.of("orders"),
+            new Handler(),
+            Runnable::run);
     source.rebalance(List.of(PARTITION));
+    source.updateBeginningOffsets(Map.of(PARTITION, 0L));
     source.seek(PARTITION, startOffset);
-    for (int index = 0; index < keys.length; index++) {
-      source.addRecord(new ConsumerRecord<>("orders", 0, startOffset + index, keys[index], ""));
-    }
+    addRecords(startOffset, keys);
     return consumer;
+  }
+
+  private void addRecords(long startOffset, String... keys) {
+    for (int index = 0; index < keys.length; index++) {
+      source.addRecord(
+          new ConsumerRecord<>(
+              "orders",
+              0,
+              startOffset + index,
+              timestamp,
+              TimestampType.CREATE_TIME,
+              0,
+              0,
+              keys[index],
+              "",
+              new RecordHeaders(),
+              Optional.of(leaderEpoch)));
+    }
+  }
+
+  /** Models a cluster that has forgotten every key that was created before now. */
+  private void forgetEarlierKeys() {
+    Instant horizon = Instant.now();
+    MockVerdictProducer<String, String> empty = new MockVerdictProducer<>();
+    producer =
+        (OutcomeProducer<?, ?>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {OutcomeProducer.class},
+                (proxy, method, arguments) -> {
+                  if (arguments[arguments.length - 1] instanceof Instant creationTime
+                      && creationTime.isBefore(horizon)) {
+                    empty.dropNextCommitRequest(Unknown.Reason.EXPIRED);
+                  }
+                  return method.invoke(empty, arguments);
+                });
   }
 
   private final class Handler implements RecordHandler<String, String> {
@@ -165,6 +313,7 @@ class AtMostOnceConsumerTest {
 
     private void recordCall(String call) throws IOException {
       calls.add(call);
+      afterCall.run();
       if (failingCalls.remove(call)) {
         throw new IOException("Injected");
       }

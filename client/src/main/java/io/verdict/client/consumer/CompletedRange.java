@@ -1,0 +1,130 @@
+package io.verdict.client.consumer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offsets of one partition whose records were all processed or reconciled. The end is exclusive.
+ *
+ * @param identity null if release 0.2 stored the range
+ */
+record CompletedRange(long startOffset, long endOffset, @Nullable Identity identity) {
+  static final String TOPIC_ID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
+  private static final Pattern METADATA =
+      Pattern.compile(
+          "(\\d{1,18})(?: (" + TOPIC_ID_PATTERN + ") (-?\\d{1,10}) (\\p{XDigit}{1,16}))?");
+
+  /**
+   * Tells the range's records from later ones at the same offsets, which a recreated topic, a
+   * restore or a recovery causes.
+   */
+  record Identity(UUID topicId, long maxLeaderEpoch, long maxTimestamp) {
+    boolean matchesRecord(ConsumerRecord<?, ?> record) {
+      return record.leaderEpoch().orElse(-1) <= maxLeaderEpoch
+          && record.timestamp() <= maxTimestamp;
+    }
+
+    Identity raiseBounds(long leaderEpoch, long timestamp) {
+      return new Identity(
+          topicId, Math.max(maxLeaderEpoch, leaderEpoch), Math.max(maxTimestamp, timestamp));
+    }
+  }
+
+  /** Returns the range from {@code startOffset} through the last of {@code records}. */
+  static CompletedRange coverRecords(
+      UUID topicId, long startOffset, List<? extends ConsumerRecord<?, ?>> records) {
+    Identity identity = new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP);
+    for (ConsumerRecord<?, ?> record : records) {
+      identity = identity.raiseBounds(record.leaderEpoch().orElse(-1), record.timestamp());
+    }
+    return new CompletedRange(startOffset, records.get(records.size() - 1).offset() + 1, identity);
+  }
+
+  /** Returns null unless {@code stored} is a range that may belong to {@code topicId}. */
+  static @Nullable CompletedRange decodeRange(@Nullable OffsetAndMetadata stored, UUID topicId) {
+    if (stored == null) {
+      return null;
+    }
+    Matcher matcher = METADATA.matcher(stored.metadata());
+    if (!matcher.matches()) {
+      return null;
+    }
+    Identity identity = null;
+    if (matcher.group(2) != null) {
+      if (!topicId.equals(UUID.fromString(matcher.group(2)))) {
+        return null;
+      }
+      identity =
+          new Identity(
+              topicId,
+              Long.parseLong(matcher.group(3)),
+              Long.parseUnsignedLong(matcher.group(4), 16));
+    }
+    return new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity);
+  }
+
+  OffsetAndMetadata encodeRange() {
+    return new OffsetAndMetadata(
+        endOffset,
+        identity == null
+            ? Long.toString(startOffset)
+            : startOffset
+                + " "
+                + identity.topicId()
+                + " "
+                + identity.maxLeaderEpoch()
+                + " "
+                + Long.toHexString(identity.maxTimestamp()));
+  }
+
+  boolean containsOffset(long offset) {
+    return startOffset <= offset && offset < endOffset;
+  }
+
+  /**
+   * Ends this range before the first of {@code records} that has replaced a completed record. They
+   * were read from {@code readOffset}.
+   */
+  CompletedRange excludeReplacedRecords(
+      long readOffset, List<? extends ConsumerRecord<?, ?>> records) {
+    long nextOffset = readOffset;
+    for (ConsumerRecord<?, ?> record : records) {
+      if (identity != null && record.offset() < endOffset && !identity.matchesRecord(record)) {
+        return new CompletedRange(Math.min(startOffset, nextOffset), nextOffset, identity);
+      }
+      nextOffset = record.offset() + 1;
+    }
+    return this;
+  }
+
+  /**
+   * Returns the union if it has no gap, and otherwise the later range. {@code added} has an
+   * identity.
+   */
+  CompletedRange mergeRange(CompletedRange added) {
+    if (endOffset < added.startOffset) {
+      return added;
+    }
+    if (added.endOffset < startOffset) {
+      return this;
+    }
+    Identity addedIdentity = requireNonNull(added.identity);
+    Identity union = null;
+    if (identity != null) {
+      union = addedIdentity.raiseBounds(identity.maxLeaderEpoch(), identity.maxTimestamp());
+    } else if (added.endOffset >= endOffset) {
+      // Leader epochs rise with the offset, and timestamps need not.
+      union = addedIdentity.raiseBounds(-1, System.currentTimeMillis());
+    }
+    return new CompletedRange(
+        Math.min(startOffset, added.startOffset), Math.max(endOffset, added.endOffset), union);
+  }
+}
