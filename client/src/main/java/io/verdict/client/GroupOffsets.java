@@ -2,9 +2,11 @@ package io.verdict.client;
 
 import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
@@ -19,23 +21,51 @@ import org.apache.kafka.common.utils.Utils;
  */
 record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> offsets) {
   private static final int MAX_SIZE_BYTES = 4 << 20;
+
+  /** A node closes a client's connection at a frame that exceeds the largest batch. */
+  private static final int MAX_REQUEST_BYTES = Limits.MAX_BATCH_BYTES;
+
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
-  /** Throws unless {@link #createRequest} yields a request that can be sent. */
+  /** Throws unless every part of {@link #splitOffsets} yields a request that can be sent. */
   void checkLimits() {
-    long sizeBytes =
-        Utils.utf8Length(member.groupId() + member.memberId() + member.groupInstanceId());
+    if (offsets.size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
+      throw new IllegalArgumentException(
+          "One group has %d offsets; the limit is %d"
+              .formatted(offsets.size(), Limits.MAX_OFFSETS_PER_TRANSACTION));
+    }
+    long headerBytes = getHeaderBytes();
+    long sizeBytes = headerBytes;
     for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : offsets.entrySet()) {
-      sizeBytes +=
-          ENTRY_OVERHEAD_BYTES
-              + Utils.utf8Length(entry.getKey().topic())
-              + Utils.utf8Length(entry.getValue().metadata());
+      long entryBytes = getEntryBytes(entry);
+      if (headerBytes + entryBytes > MAX_REQUEST_BYTES) {
+        throw new IllegalArgumentException(
+            "One offset has %d bytes with its group; the limit is %d"
+                .formatted(headerBytes + entryBytes, MAX_REQUEST_BYTES));
+      }
+      sizeBytes += entryBytes;
     }
     if (sizeBytes > MAX_SIZE_BYTES) {
       throw new IllegalArgumentException(
           "The offsets of one group have %d bytes; the limit is %d"
               .formatted(sizeBytes, MAX_SIZE_BYTES));
     }
+  }
+
+  /** Returns disjoint parts that each fit in one request. */
+  List<GroupOffsets> splitOffsets() {
+    List<GroupOffsets> parts = new ArrayList<>();
+    long remainingBytes = 0;
+    for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : offsets.entrySet()) {
+      long entryBytes = getEntryBytes(entry);
+      if (entryBytes > remainingBytes) {
+        parts.add(new GroupOffsets(member, new LinkedHashMap<>()));
+        remainingBytes = MAX_REQUEST_BYTES - getHeaderBytes();
+      }
+      parts.get(parts.size() - 1).offsets.put(entry.getKey(), entry.getValue());
+      remainingBytes -= entryBytes;
+    }
+    return parts;
   }
 
   boolean overlaps(GroupOffsets other) {
@@ -63,5 +93,15 @@ record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndM
         member.memberId(),
         member.groupInstanceId().orElse(null),
         entries);
+  }
+
+  private long getHeaderBytes() {
+    return Utils.utf8Length(member.groupId() + member.memberId() + member.groupInstanceId());
+  }
+
+  private static long getEntryBytes(Map.Entry<TopicPartition, OffsetAndMetadata> entry) {
+    return (long) ENTRY_OVERHEAD_BYTES
+        + Utils.utf8Length(entry.getKey().topic())
+        + Utils.utf8Length(entry.getValue().metadata());
   }
 }
