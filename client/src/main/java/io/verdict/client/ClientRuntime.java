@@ -6,7 +6,9 @@ import io.verdict.protocol.net.Network;
 import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.protocol.security.Credentials;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -20,7 +22,16 @@ import org.slf4j.LoggerFactory;
 final class ClientRuntime {
   private static final long MAX_LOOP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  static final String LOOP_STOPPED_DETAIL =
+      "The client's event loop has stopped; open a new client";
+
   final EventLoop loop;
+
+  /** Completes if the loop stops while this client uses it. It then drops every task. */
+  final CompletableFuture<Void> loopFailed = new CompletableFuture<>();
+
+  private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet();
+  private final Runnable removeStopListener;
   private final @Nullable Network ownedNetwork;
   private volatile @Nullable Thread loopThread;
 
@@ -28,6 +39,10 @@ final class ClientRuntime {
     this.loop = applyCredentials(loop, config.getCredentials());
     this.ownedNetwork = ownedNetwork;
     loop.execute(() -> loopThread = Thread.currentThread());
+    removeStopListener =
+        loop instanceof NettyLoop nettyLoop
+            ? nettyLoop.addStopListener(() -> getBackgroundExecutor().execute(this::failFutures))
+            : () -> {};
   }
 
   static ClientRuntime borrowLoop(EventLoop loop, ClientConfig config) {
@@ -72,6 +87,18 @@ final class ClientRuntime {
     }
   }
 
+  /** Returns a future for the event loop to complete, which fails if that loop stops first. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The action only releases memory.
+  <T> CompletableFuture<T> createFuture() {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    pendingFutures.add(future);
+    future.whenComplete((unused, failure) -> pendingFutures.remove(future));
+    if (loopFailed.isDone()) {
+      future.completeExceptionally(new IllegalStateException(LOOP_STOPPED_DETAIL));
+    }
+    return future;
+  }
+
   /** Waits for a future that the event loop completes within {@code timeoutNanos}. */
   <T> T awaitResult(CompletableFuture<T> future, long timeoutNanos) {
     try {
@@ -89,9 +116,17 @@ final class ClientRuntime {
 
   /** Stops the event loop if it is owned. */
   CompletableFuture<Void> stopLoop() {
+    removeStopListener.run();
     return ownedNetwork == null
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.runAsync(ownedNetwork::close, getBackgroundExecutor());
+  }
+
+  private void failFutures() {
+    loopFailed.complete(null);
+    for (CompletableFuture<?> future : pendingFutures) {
+      future.completeExceptionally(new IllegalStateException(LOOP_STOPPED_DETAIL));
+    }
   }
 
   /** Never initialized in the simulator. */

@@ -51,13 +51,17 @@ final class DecisionSender {
         || writes.size() > CommitPart.MAX_COUNT
         || progress.pendingBytes > MAX_VOTING_BYTES
         || !view.canSend()
-        || !view.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()))
-        || !transaction.markCommitSent()) {
+        || !view.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()))) {
       return;
     }
     Message commit = createCommit(transaction);
+    // The request also names the participants of earlier flushes.
+    byte[] encodedCommit = MessageCodec.INSTANCE.encode(commit);
+    if (encodedCommit.length > CommitPart.MAX_REQUEST_BYTES || !transaction.markCommitSent()) {
+      return;
+    }
     for (int index = 0; index < writes.size(); index++) {
-      byte[] request = index == 0 ? MessageCodec.INSTANCE.encode(commit) : NO_REQUEST;
+      byte[] request = index == 0 ? encodedCommit : NO_REQUEST;
       writes.get(index).commitPart = new CommitPart(index, writes.size(), request);
     }
     progress.votingWrites = writes;

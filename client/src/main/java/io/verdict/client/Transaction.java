@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +38,9 @@ public final class Transaction {
   /** The latest retriable error, which explains a timeout. */
   volatile ErrorCode lastError = ErrorCode.NONE;
 
+  /** Set before the outcome. */
+  volatile boolean hasRejectedRecord;
+
   private final TransactionHandle handle;
   private List<SerializedRecord> buffer = List.of();
   private List<GroupOffsets> offsets = List.of();
@@ -64,6 +68,23 @@ public final class Transaction {
    */
   public TransactionHandle getHandle() {
     return handle;
+  }
+
+  /**
+   * Tells the two causes of an abort as {@code FENCED} apart. Returns true if another producer has
+   * replaced this one. Returns false if the cluster closed the epoch and the producer has reopened
+   * it, or if neither is known within {@code timeout}.
+   */
+  public boolean awaitFencing(Duration timeout) throws InterruptedException {
+    return registry.awaitFencing(id, timeout);
+  }
+
+  /**
+   * Returns whether one of its records was refused for a cause that no retry removes, such as its
+   * size, a missing topic or a missing permission.
+   */
+  public boolean hasRejectedRecord() {
+    return hasRejectedRecord;
   }
 
   @Override

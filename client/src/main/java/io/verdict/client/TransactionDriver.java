@@ -231,7 +231,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
 
   @Override
   public void onOffsetsFailed(Transaction transaction, String detail) {
-    failWrite(transaction, Unknown.Reason.REJECTED, detail);
+    failTransaction(transaction, AbortReason.WRITE_FAILED, Unknown.Reason.REJECTED, detail);
   }
 
   private void processFlushes() {
@@ -323,8 +323,10 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     progress.commitRequested = flush.commit();
     if (flush.commit()) {
       for (GroupOffsets offsets : transaction.getOffsets()) {
-        progress.pendingWriteCount++;
-        offsetSender.addWrite(transaction, offsets);
+        for (GroupOffsets part : offsets.splitOffsets()) {
+          progress.pendingWriteCount++;
+          offsetSender.addWrite(transaction, part);
+        }
       }
     }
     advanceTransaction(transaction);
@@ -418,6 +420,9 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   }
 
   private void failWrite(Transaction transaction, Unknown.Reason failure, String detail) {
+    if (failure == Unknown.Reason.REJECTED) {
+      transaction.hasRejectedRecord = true;
+    }
     failTransaction(transaction, AbortReason.WRITE_FAILED, failure, detail);
   }
 

@@ -10,6 +10,7 @@ import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -42,9 +44,9 @@ final class TransactionRegistry {
           Unknown.Reason.OVERLOADED,
           "Commit calls are arriving faster than the cluster completes them");
 
+  final UUID clusterId;
   final CallStatistics statistics = new CallStatistics();
   private final Clock clock;
-  private final UUID clusterId;
   private final int shardCount;
   private final long maxInFlightCount;
   private final long maxMemoryBytes;
@@ -67,6 +69,7 @@ final class TransactionRegistry {
   private int epoch;
   private volatile boolean fenced;
   private volatile boolean closed;
+  private volatile RefusedException closedRefusal = CLOSED_REFUSAL;
 
   TransactionRegistry(Clock clock, ClientConfig config, UUID clusterId, int shardCount) {
     this.clock = clock;
@@ -211,7 +214,7 @@ final class TransactionRegistry {
   /** Ends every call with what is known now. */
   void closeCalls() {
     for (CommitCall call : getCallsDueBy(Long.MAX_VALUE)) {
-      call.expireCall(Unknown.Reason.CLOSED, "The producer is closed");
+      call.expireCall(Unknown.Reason.CLOSED, String.valueOf(closedRefusal.getMessage()));
     }
   }
 
@@ -229,10 +232,24 @@ final class TransactionRegistry {
     producerId = newProducerId;
     epoch = newEpoch;
     Arrays.fill(nextSequences, 0);
+    notifyAll();
   }
 
   synchronized void markFenced() {
     fenced = true;
+    notifyAll();
+  }
+
+  /** Waits while the epoch of {@code id} is the current one, and returns whether it was fenced. */
+  synchronized boolean awaitFencing(TransactionId id, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long remainingNanos = timeout.toNanos();
+    while (id.producerId() == producerId && id.epoch() == epoch && !fenced && remainingNanos > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      remainingNanos = deadlineNanos - System.nanoTime();
+    }
+    return fenced;
   }
 
   /** Refuses all later transactions and calls. Returns false if that was done before. */
@@ -240,6 +257,11 @@ final class TransactionRegistry {
     boolean wasOpen = !closed;
     closed = true;
     return wasOpen;
+  }
+
+  synchronized void markLoopFailed() {
+    closedRefusal = new RefusedException(Unknown.Reason.CLOSED, ClientRuntime.LOOP_STOPPED_DETAIL);
+    closed = true;
   }
 
   /** Refusals start at {@code expiryNanos} exactly, however late the next report is. */
@@ -322,7 +344,7 @@ final class TransactionRegistry {
   /** Takes no lock, so a refusal never waits for a thread that was preempted while holding it. */
   private @Nullable RefusedException findAvailabilityError(int shard) {
     if (closed) {
-      return CLOSED_REFUSAL;
+      return closedRefusal;
     }
     if (fenced) {
       return FENCED_REFUSAL;

@@ -47,6 +47,7 @@ public final class VerdictAdmin implements OutcomeResolver {
     this.runtime = runtime;
     timeoutNanos = config.getNanos("default.api.timeout.ms");
     runtime.loop.execute(() -> adminCalls = new AdminCalls(runtime.loop, config));
+    runtime.loopFailed.thenRun(this::releaseLoop);
   }
 
   /**
@@ -297,7 +298,7 @@ public final class VerdictAdmin implements OutcomeResolver {
         runtime.loop.execute(
             () -> {
               Objects.requireNonNull(adminCalls).session.close();
-              runtime.stopLoop().whenComplete((unused, failure) -> stopped.complete(null));
+              releaseLoop();
             });
       }
     }
@@ -310,7 +311,7 @@ public final class VerdictAdmin implements OutcomeResolver {
   }
 
   <T> CompletableFuture<T> startCall(BiConsumer<AdminCalls, AdminSession.Call<T>> action) {
-    CompletableFuture<T> future = new CompletableFuture<>();
+    CompletableFuture<T> future = runtime.createFuture();
     future.whenComplete((unused, failure) -> pendingCallCount.decrementAndGet());
     synchronized (lock) {
       if (pendingCallCount.incrementAndGet() > MAX_PENDING_CALLS) {
@@ -327,5 +328,9 @@ public final class VerdictAdmin implements OutcomeResolver {
       }
     }
     return future;
+  }
+
+  private void releaseLoop() {
+    runtime.stopLoop().whenComplete((unused, failure) -> stopped.complete(null));
   }
 }

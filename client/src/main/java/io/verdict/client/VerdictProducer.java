@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
@@ -74,6 +75,12 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     transactionTimeoutNanos = config.getNanos("transaction.timeout.ms");
     commitTimeoutNanos = config.getNanos("commit.timeout.ms");
     session.closed.thenRun(this::releaseResources);
+    runtime.loopFailed.thenRun(
+        () -> {
+          registry.markLoopFailed();
+          registry.closeCalls();
+          session.closed.complete(null);
+        });
   }
 
   /**
@@ -128,6 +135,11 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     ClientConfig config = new ClientConfig(properties);
     return openProducer(
         ClientRuntime.borrowLoop(loop, config), config, keySerializer, valueSerializer);
+  }
+
+  /** Returns the id of the cluster, which is part of every handle. */
+  public UUID getClusterId() {
+    return registry.clusterId;
   }
 
   /**
@@ -254,6 +266,9 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       failure = null;
     } catch (RuntimeException exception) {
       failure += ": " + exception;
+      if (exception instanceof IllegalArgumentException) {
+        transaction.hasRejectedRecord = true;
+      }
       throw exception;
     } finally {
       if (failure != null) {
@@ -320,7 +335,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       if (transaction.getOutcome() instanceof Aborted aborted) {
         return CompletableFuture.failedFuture(new TransactionAbortedException(aborted));
       }
-      CompletableFuture<Void> future = new CompletableFuture<>();
+      CompletableFuture<Void> future = runtime.createFuture();
       submitFlush(transaction, false, future);
       return future;
     }

@@ -173,4 +173,36 @@ class BlockingProducerTest {
     producer.sendRecord(transaction, RECORD);
     return transaction;
   }
+
+  @Test
+  void reportsAFailedEventLoopPermanently() throws Exception {
+    try (NettyNetwork application = new NettyNetwork("application", 1, failure -> {})) {
+      EventLoop loop = application.getLoops().get(0);
+      Map<String, Object> properties = Map.of("bootstrap.servers", address.toString());
+      VerdictProducer<String, String> borrower =
+          VerdictProducer.openAsync(
+                  properties, new StringSerializer(), new StringSerializer(), loop)
+              .get();
+      VerdictAdmin admin = VerdictAdmin.open(properties, loop);
+      Transaction transaction = borrower.beginTransaction();
+      borrower.sendRecord(transaction, RECORD);
+
+      loop.execute(
+          () -> {
+            throw new IllegalStateException("Injected");
+          });
+
+      for (CompletableFuture<?> call :
+          List.of(borrower.flushTransactionAsync(transaction), admin.listTopicsAsync())) {
+        assertThat(call)
+            .failsWithin(Duration.ofSeconds(20))
+            .withThrowableThat()
+            .withMessageContaining("event loop has stopped");
+      }
+      assertThat(((Unknown) borrower.commitRecords("key", List.of(RECORD))).reason())
+          .isEqualTo(Unknown.Reason.CLOSED);
+      borrower.closeAsync().get();
+      admin.closeAsync().get();
+    }
+  }
 }

@@ -9,18 +9,23 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -432,5 +437,44 @@ class TransactionTest extends SimulatedClientFixture {
     cluster.hasQuorum = false;
     assertThatThrownBy(() -> openProducer(Map.of("max.block.ms", 500)))
         .hasMessageContaining("no quorum");
+  }
+
+  @Test
+  void commitsALastWriteAfterAFlushToManyPartitions() {
+    List<String> topics = IntStream.range(0, 200).mapToObj(index -> "topic-" + index).toList();
+    topics.forEach(cluster::createTopic);
+    runForMillis(200);
+    Transaction transaction = producer.beginTransaction();
+    for (String topic : topics) {
+      for (int partition = 0; partition < ScriptedCluster.PARTITION_COUNT; partition++) {
+        producer.sendRecord(transaction, new ProducerRecord<>(topic, partition, null, "flushed"));
+      }
+    }
+    awaitResult(producer.flushTransactionAsync(transaction));
+    producer.sendRecord(transaction, createRecord(0, "last"));
+
+    assertThat(awaitResult(producer.commitTransactionAsync(transaction)))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void sendsLargeOffsetsInFramesThatANodeAccepts() {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    for (int partition = 0; partition < 900; partition++) {
+      offsets.put(
+          new TopicPartition("input", partition), new OffsetAndMetadata(1, "x".repeat(4_000)));
+    }
+    Transaction transaction = producer.beginTransaction();
+    producer.sendOffsetsToTransaction(
+        transaction, offsets, new MockConsumer<>("earliest").groupMetadata());
+    producer.commitTransactionAsync(transaction);
+    runForMillis(2_000);
+
+    List<BrokerMessage.WriteOffsets> requests =
+        cluster.getRequests(BrokerMessage.WriteOffsets.class);
+    assertThat(requests.stream().map(request -> MessageCodec.INSTANCE.encode(request).length))
+        .allMatch(byteCount -> byteCount <= Limits.MAX_BATCH_BYTES);
+    assertThat(requests.stream().flatMap(request -> request.offsets().stream()).distinct().count())
+        .isEqualTo(offsets.size());
   }
 }

@@ -5,6 +5,8 @@ import io.verdict.client.OutcomeProducer;
 import io.verdict.client.RecordPosition;
 import io.verdict.client.Transaction;
 import io.verdict.client.TransactionAbortedException;
+import io.verdict.protocol.transaction.AbortReason;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
@@ -38,6 +41,7 @@ final class PendingSends {
   private final Transaction transaction;
   private final ScheduledExecutorService scheduler;
   private final long lingerMillis;
+  private final Duration reopenTimeout;
 
   /** Held while callbacks run. It is taken before this object's monitor. */
   private final Object callbackLock = new Object();
@@ -87,21 +91,29 @@ final class PendingSends {
       OutcomeProducer<byte[], byte[]> producer,
       Transaction transaction,
       ScheduledExecutorService scheduler,
-      long lingerMillis) {
+      long lingerMillis,
+      Duration reopenTimeout) {
     this.producer = producer;
     this.transaction = transaction;
     this.scheduler = scheduler;
     this.lingerMillis = lingerMillis;
+    this.reopenTimeout = reopenTimeout;
   }
 
   /** Returns Kafka's exception for a transaction that certainly did not commit. */
-  static KafkaException createException(Aborted aborted) {
+  KafkaException createException(Aborted aborted) {
     String message = "Transaction %s is aborted: %s".formatted(aborted.handle(), aborted.detail());
-    return switch (aborted.reason()) {
-      case FENCED -> new ProducerFencedException(message);
-      case REQUESTED -> new org.apache.kafka.common.errors.TransactionAbortedException(message);
-      default -> new TransactionAbortableException(message);
-    };
+    if (aborted.reason() == AbortReason.FENCED && awaitFencing()) {
+      return new ProducerFencedException(message);
+    }
+    if (aborted.reason() == AbortReason.REQUESTED) {
+      return new org.apache.kafka.common.errors.TransactionAbortedException(message);
+    }
+    KafkaException exception = new TransactionAbortableException(message);
+    if (transaction.hasRejectedRecord()) {
+      exception.initCause(new InvalidRecordException(aborted.detail()));
+    }
+    return exception;
   }
 
   /** Requires that {@code record} has a timestamp. */
@@ -122,9 +134,13 @@ final class PendingSends {
     Send last;
     synchronized (this) {
       last = lastSend;
+      if (flushTimer != null) {
+        // The scheduler completes the sends even if the caller is interrupted.
+        cancelTimer();
+        flushTimer = scheduler.submit(this::writeRecords);
+      }
     }
     if (last != null) {
-      writeRecords();
       awaitFailure(last.future());
     }
   }
@@ -209,6 +225,16 @@ final class PendingSends {
 
   private synchronized @Nullable Send pollSend(int endIndex) {
     return sends.isEmpty() || sends.getFirst().index() >= endIndex ? null : sends.removeFirst();
+  }
+
+  /** Applications stop after a fencing, so an epoch that the cluster closed must not count. */
+  private boolean awaitFencing() {
+    try {
+      return transaction.awaitFencing(reopenTimeout);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   private void cancelTimer() {

@@ -62,6 +62,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   private final Serializer<V> valueSerializer;
   private final long maxBlockMillis;
   private final long lingerMillis;
+  private final Duration reopenTimeout;
   private final CommitMetrics metrics;
   private final ScheduledThreadPoolExecutor scheduler;
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -110,9 +111,10 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     nativeProperties.put("max.block.ms", (int) maxBlockMillis);
     nativeProperties.put("default.api.timeout.ms", (int) maxBlockMillis);
     // At least half of max.block.ms remains for resolving.
-    nativeProperties.putIfAbsent(
-        "commit.timeout.ms",
-        (int) Math.min(DEFAULT_COMMIT_TIMEOUT_MILLIS, (maxBlockMillis + 1) / 2));
+    int commitTimeoutMillis =
+        (int) Math.min(DEFAULT_COMMIT_TIMEOUT_MILLIS, (maxBlockMillis + 1) / 2);
+    nativeProperties.putIfAbsent("commit.timeout.ms", commitTimeoutMillis);
+    reopenTimeout = Duration.ofMillis(commitTimeoutMillis);
     this.keySerializer = properties.getOrCreateSerializer(keySerializer, true);
     this.valueSerializer = properties.getOrCreateSerializer(valueSerializer, false);
     clients = createClients.apply(nativeProperties);
@@ -160,7 +162,8 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
       Transaction transaction = opened.beginTransaction();
       current =
           new CurrentTransaction(
-              transaction, new PendingSends(opened, transaction, scheduler, lingerMillis));
+              transaction,
+              new PendingSends(opened, transaction, scheduler, lingerMillis, reopenTimeout));
     } catch (RefusedException refusal) {
       throw refusal.getReason() == Unknown.Reason.FENCED
           ? new ProducerFencedException(refusal.getMessage())
@@ -228,7 +231,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     }
     if (outcome instanceof Aborted aborted) {
       metrics.recordCommit(CommitMetrics.Result.ABORTED, startNanos);
-      KafkaException failure = PendingSends.createException(aborted);
+      KafkaException failure = ending.sends().createException(aborted);
       ending.sends().failSends(failure);
       throw failure;
     }
@@ -255,7 +258,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
       throw new IllegalStateException(
           "Transaction " + ending.transaction() + " has committed; do not repeat its work");
     }
-    ending.sends().failSends(PendingSends.createException(aborted));
+    ending.sends().failSends(ending.sends().createException(aborted));
     current = null;
   }
 
@@ -310,7 +313,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
       if (open != null
           && open.sends().sealSends()
           && opened.abortTransaction(open.transaction()) instanceof Aborted aborted) {
-        open.sends().failSends(PendingSends.createException(aborted));
+        open.sends().failSends(open.sends().createException(aborted));
       }
       opened.close(timeout);
     }

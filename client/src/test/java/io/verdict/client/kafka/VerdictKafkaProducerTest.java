@@ -9,15 +9,20 @@ import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.AbortReason;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -30,6 +35,7 @@ class VerdictKafkaProducerTest {
       new ProducerRecord<>("orders", 3, 17L, "key", "value");
 
   private final MockVerdictProducer<byte[], byte[]> cluster = new MockVerdictProducer<>();
+  private OutcomeProducer<byte[], byte[]> nativeProducer = cluster;
   private boolean resolvesWithoutTimeout;
 
   @Test
@@ -152,7 +158,7 @@ class VerdictKafkaProducerTest {
         new NativeClients(Map.of()) {
           @Override
           OutcomeProducer<byte[], byte[]> openProducer() {
-            return cluster;
+            return nativeProducer;
           }
 
           @Override
@@ -174,5 +180,43 @@ class VerdictKafkaProducerTest {
     producer.initTransactions();
     producer.beginTransaction();
     return producer;
+  }
+
+  @Test
+  void completesASendAfterAnInterruptedFlush() {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    nativeProducer = replaceFlush(written);
+    try (var producer = beginTransaction(60_000)) {
+      Future<RecordMetadata> send = producer.send(RECORD);
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(producer::flush).isInstanceOf(InterruptException.class);
+      assertThat(Thread.interrupted()).isTrue();
+
+      written.complete(null);
+
+      assertThat(send).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
+  void doesNotReportAnEpochThatTheClusterClosedAsFencing() {
+    try (var producer = beginTransaction(60_000)) {
+      cluster.abortNextCommit(AbortReason.FENCED);
+
+      assertThatThrownBy(producer::commitTransaction)
+          .isInstanceOf(TransactionAbortableException.class);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private OutcomeProducer<byte[], byte[]> replaceFlush(CompletableFuture<Void> written) {
+    return (OutcomeProducer<byte[], byte[]>)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {OutcomeProducer.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("flushTransactionAsync")
+                    ? written
+                    : method.invoke(cluster, arguments));
   }
 }

@@ -107,7 +107,7 @@ public sealed interface GatewayMessage extends Message {
   record CommitPart(int index, int count, byte[] commitRequest) {
     public static final int MAX_COUNT = Long.SIZE;
 
-    private static final int MAX_REQUEST_BYTES = 1_024;
+    public static final int MAX_REQUEST_BYTES = 1_024;
 
     public CommitPart {
       if (index < 0

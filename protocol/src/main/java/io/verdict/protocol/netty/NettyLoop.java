@@ -8,6 +8,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.FutureListener;
 import io.verdict.protocol.codec.ByteWriter;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
@@ -196,6 +197,17 @@ public final class NettyLoop implements EventLoop {
       stopped = true;
       network.reportFatalError(failure);
     }
+  }
+
+  /**
+   * Runs {@code listener} on another thread once this loop has stopped. Returns an action that
+   * removes it.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Both methods return their receiver.
+  public Runnable addStopListener(Runnable listener) {
+    FutureListener<Object> adapter = unused -> listener.run();
+    ioLoop.terminationFuture().addListener(adapter);
+    return () -> ioLoop.terminationFuture().removeListener(adapter);
   }
 
   public boolean isCurrentThread() {
