@@ -5,11 +5,14 @@ import io.verdict.client.kafka.VerdictKafkaProducer;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps Spring from treating a commit in doubt as a rollback. */
+/** Keeps Spring from treating a commit in doubt as a rollback, and from skipping input. */
 final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   private volatile boolean hasConsumerOffsets;
 
@@ -39,6 +42,14 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
       super.commitTransaction();
     } catch (CommitInDoubtException inDoubt) {
       throw new TransactionInDoubtException(inDoubt);
+    } catch (ProducerFencedException fenced) {
+      if (!hasConsumerOffsets) {
+        throw fenced;
+      }
+      // After this exception alone, a container would skip the rest of its poll.
+      KafkaException abort = new TransactionAbortableException(fenced.getMessage());
+      abort.initCause(fenced);
+      throw abort;
     }
   }
 
