@@ -1,9 +1,9 @@
 package io.verdict.cli;
 
-import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.PastedText;
 import io.verdict.protocol.transaction.KeyAge;
 import java.time.Instant;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,9 +40,9 @@ final class KeyOptions {
     }
   }
 
-  void checkUnambiguous(String key, VerdictAdmin admin) {
+  void checkUnambiguous(String key, UUID clusterId) {
     checkDelimiters(key);
-    if (!exact && PastedText.resemblesHandle(key, admin.describeCluster().clusterId())) {
+    if (!exact && PastedText.resemblesHandle(key, clusterId)) {
       throw new IllegalArgumentException(
           "--key resembles a handle; give a handle to `txn status` or `txn resolve` without --key,"
               + " or add --exact");

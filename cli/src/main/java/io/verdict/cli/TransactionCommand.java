@@ -103,6 +103,7 @@ final class TransactionCommand {
       if (key == null) {
         return commitWithoutKey(producer, records).printReport(output);
       }
+      keyOptions.checkUnambiguous(key, producer.getClusterId());
       Outcome outcome = producer.commitRecords(key, keyCreationTime, records);
       return OutcomeReport.describeOutcome(outcome)
           .addField("key", key)
@@ -137,7 +138,7 @@ final class TransactionCommand {
     if (key != null && handleText == null) {
       checkKey("--key", key);
       try (VerdictAdmin admin = client.openAdmin()) {
-        keyOptions.checkUnambiguous(key, admin);
+        keyOptions.checkUnambiguous(key, admin.describeCluster().clusterId());
         return OutcomeReport.describeKey(admin.resolveKey(key, keyCreationTime))
             .printReport(output);
       }
@@ -174,7 +175,7 @@ final class TransactionCommand {
       throws IOException {
     checkKey("--key", key);
     try (VerdictAdmin admin = client.openAdmin()) {
-      keyOptions.checkUnambiguous(key, admin);
+      keyOptions.checkUnambiguous(key, admin.describeCluster().clusterId());
       return OutcomeReport.describeKey(admin.lookupKey(key, keyOptions.parseCreationTime(key)))
           .printReport(output);
     }

@@ -71,6 +71,19 @@ class ClientCommandsIT {
   }
 
   @Test
+  void refusesToCommitAHandleAsAKey() throws IOException {
+    String handle =
+        runJson(ExitCode.SUCCESS, "txn commit --key pasted --record orders:k:v")
+            .get("handle")
+            .asText();
+
+    for (String key : new String[] {handle, handle.substring(1)}) {
+      assertThat(runError(ExitCode.ERROR, "txn commit --record orders:k:v --key " + key))
+          .contains("resembles a handle");
+    }
+  }
+
+  @Test
   void reportsAFailedKeyAsUnknownUntilItIsResolved() throws IOException {
     JsonNode unknown = runJson(ExitCode.UNKNOWN, "txn commit --key failed --record missing:k:v");
     assertThat(unknown.get("detail").asText()).contains("'missing' does not exist");
