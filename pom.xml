@@ -159,6 +159,12 @@
         <classifier>${rocksdb.classifier}</classifier>
       </dependency>
       <dependency>
+        <!-- The version that kafka-clients uses. -->
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.11.2</version>
+      </dependency>
+      <dependency>
         <groupId>org.roaringbitmap</groupId>
         <artifactId>RoaringBitmap</artifactId>
         <version>1.6.30</version>

@@ -6,7 +6,6 @@ import io.verdict.protocol.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +42,15 @@ record CompactedBatch(
     RecordBatches.visitRecords(
         records,
         record -> {
-          hashField(hasher, record.key());
-          hashField(hasher, record.value());
-          hasher.putInt(record.headers().length);
-          for (Header header : record.headers()) {
-            hasher.putInt(header.key().length()).putUnencodedChars(header.key());
-            hashField(hasher, Utils.wrapNullable(header.value()));
-          }
+          hashField(hasher, record.getKey());
+          hashField(hasher, record.getValue());
+          hasher.putInt(record.getHeaderCount());
+          record.visitHeaders(
+              (encodedKey, value) -> {
+                String key = Utils.utf8(encodedKey);
+                hasher.putInt(key.length()).putUnencodedChars(key);
+                hashField(hasher, value);
+              });
         });
     return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_BYTES);
   }

@@ -3,17 +3,19 @@ package io.verdict.server.broker;
 import static io.verdict.server.broker.CompactedLog.NO_TOMBSTONE;
 
 import com.google.common.collect.EvictingQueue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which records survive one compaction pass. It runs on the compaction worker. */
@@ -61,8 +63,9 @@ final class CompactionFilter {
       RecordBatches.visitRecords(
           batch.records(),
           record -> {
-            if (record.hasKey()) {
-              latestOffsets.putOffset(record.key(), record.offset());
+            ByteBuffer key = record.getKey();
+            if (key != null) {
+              latestOffsets.putOffset(key, record.getOffset());
             }
           });
     }
@@ -79,15 +82,15 @@ final class CompactionFilter {
       RecordBatches.visitRecords(
           batch.records(),
           record -> {
-            int index = (int) (record.offset() - batch.baseOffset());
+            int index = record.getOffsetDelta();
+            ByteBuffer key = record.getKey();
             // A record without a key precedes the topic's compaction, and nothing supersedes it.
             tombstones.set(index, record.hasKey() && !record.hasValue());
             survivors.set(
                 index,
-                record.offset() >= startOffset
+                record.getOffset() >= startOffset
                     && (retainsTombstones || !tombstones.get(index))
-                    && !(record.hasKey()
-                        && latestOffsets.getOffset(record.key()) > record.offset()));
+                    && (key == null || latestOffsets.getOffset(key) <= record.getOffset()));
           });
     }
     byte[] digest = getDigestIfRetriable(batch);
@@ -119,29 +122,31 @@ final class CompactionFilter {
     if (offsetDeltas.cardinality() == RecordBatches.getRecordCount(records)) {
       return records;
     }
-    RecordBatch batch = RecordBatches.wrapBatch(records);
-    try (MemoryRecordsBuilder builder =
-        MemoryRecords.builder(
-            ByteBuffer.allocate(records.length),
-            batch.magic(),
-            Compression.of(batch.compressionType()).build(),
-            batch.timestampType(),
-            batch.baseOffset(),
-            RecordBatch.NO_TIMESTAMP,
-            batch.producerId(),
-            batch.producerEpoch(),
-            batch.baseSequence(),
-            batch.isTransactional(),
-            batch.partitionLeaderEpoch())) {
-      RecordBatches.visitRecords(
-          records,
-          record -> {
-            if (offsetDeltas.get((int) (record.offset() - batch.baseOffset()))) {
-              builder.append(record);
-            }
-          });
-      builder.overrideLastOffset(batch.lastOffset());
-      return Utils.toArray(builder.build().buffer());
+    // The bytes are copied, because Kafka's builder refuses headers that a log may contain.
+    ByteBufferOutputStream output = new ByteBufferOutputStream(records.length);
+    output.write(records, 0, RecordBatches.RECORDS);
+    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    ByteBuffer batch = ByteBuffer.wrap(records);
+    try (WritableByteChannel compressor =
+        Channels.newChannel(
+            BatchCompression.getCompression(batch)
+                .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2))) {
+      RecordCursor cursor = RecordCursor.openBatch(batch);
+      while (cursor.readRecord()) {
+        if (offsetDeltas.get(cursor.getOffsetDelta())) {
+          compressor.write(cursor.getEncodedRecord());
+          maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    byte[] copy = Utils.toArray(output.buffer().flip());
+    ByteBuffer.wrap(copy)
+        .putInt(RecordBatches.LENGTH, copy.length - RecordBatches.LEADER_EPOCH)
+        .putLong(RecordBatches.MAX_TIMESTAMP, maxTimestamp)
+        .putInt(RecordBatches.RECORD_COUNT, offsetDeltas.cardinality())
+        .putInt(RecordBatches.CRC, RecordBatches.computeChecksum(copy));
+    return copy;
   }
 }

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedRecords.KeyedRecord;
+import io.verdict.server.broker.KeyedRecords.Size;
 import io.verdict.server.broker.KeyedRecords.UnstableBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,13 +37,18 @@ public final class KeyedLog {
   }
 
   /** Returns the size of the keys and values of {@link #listRecords}. */
-  public long getSizeBytes() {
-    return state.keyedRecords.getSizeBytes();
+  public Size getStableSize() {
+    return state.keyedRecords.getStableSize();
   }
 
-  /** Returns whether {@link #listRecords} has a record with {@code key}. */
-  public boolean containsKey(byte[] key) {
-    return state.keyedRecords.containsKey(key);
+  /** Returns the size of the batches that are kept until they are below the last stable offset. */
+  public Size getUnstableSize() {
+    return state.keyedRecords.getUnstableSize();
+  }
+
+  /** Returns the element of {@link #listRecords} with {@code key}, or null. */
+  public @Nullable KeyedRecord findRecord(byte[] key) {
+    return state.keyedRecords.findRecord(key);
   }
 
   /** Returns the batches that follow {@link #listRecords}, up to the log end offset. */

@@ -2,10 +2,11 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.transaction.TransactionId;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class KeyedRecords {
   private final Map<ByteBuffer, KeyedRecord> recordsByKey = new LinkedHashMap<>();
 
   /** Keyed writes from the last stable offset on. They take effect in offset order. */
-  private final ArrayDeque<WriteEntry> unstableWrites = new ArrayDeque<>();
+  private final UnstableWrites unstableWrites = new UnstableWrites();
 
   private long sizeBytes;
 
@@ -32,25 +33,43 @@ public final class KeyedRecords {
    */
   public record UnstableBatch(ByteBuffer batch, @Nullable TransactionId openTransactionId) {}
 
-  KeyedRecords(List<KeyedRecord> records, List<byte[]> unstablePayloads) {
-    records.forEach(this::putRecord);
-    unstablePayloads.forEach(payload -> unstableWrites.add(new WriteEntry(payload)));
+  /** The number of some records, and their encoded size. */
+  public record Size(long recordCount, long sizeBytes) {}
+
+  KeyedRecords(PartitionSnapshot.Version1 snapshot, AbortedBatches abortedBatches) {
+    snapshot.keyedRecords().forEach(this::putRecord);
+    Set<TransactionId> unmarkedIds =
+        snapshot.transactions().stream()
+            .map(PartitionSnapshot.Transaction::id)
+            .collect(Collectors.toSet());
+    for (byte[] payload : snapshot.unstableKeyedWrites()) {
+      WriteEntry write = new WriteEntry(payload);
+      if (!abortedBatches.isAborted(write.getBaseOffset())) {
+        unstableWrites.addWrite(
+            write,
+            write.getKind().isTransactional() && unmarkedIds.contains(write.getTransactionId()));
+      }
+    }
   }
 
   List<KeyedRecord> listRecords() {
     return List.copyOf(recordsByKey.values());
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
+  Size getStableSize() {
+    return new Size(recordsByKey.size(), sizeBytes);
   }
 
-  boolean containsKey(byte[] key) {
-    return recordsByKey.containsKey(ByteBuffer.wrap(key));
+  Size getUnstableSize() {
+    return unstableWrites.getSize();
+  }
+
+  @Nullable KeyedRecord findRecord(byte[] key) {
+    return recordsByKey.get(ByteBuffer.wrap(key));
   }
 
   List<WriteEntry> listUnstableWrites() {
-    return List.copyOf(unstableWrites);
+    return unstableWrites.listWrites();
   }
 
   boolean hasUnstableWrites() {
@@ -58,12 +77,16 @@ public final class KeyedRecords {
   }
 
   void addWrite(WriteEntry write) {
-    unstableWrites.add(write);
+    unstableWrites.addWrite(write, write.getKind().isTransactional());
+  }
+
+  void applyMarker(TransactionId id, boolean committed) {
+    unstableWrites.applyMarker(id, committed);
   }
 
   void applyStableWrites(long lastStableOffset, AbortedBatches abortedBatches) {
-    while (hasUnstableWrites() && unstableWrites.getFirst().getBaseOffset() < lastStableOffset) {
-      WriteEntry write = unstableWrites.removeFirst();
+    WriteEntry write;
+    while ((write = unstableWrites.pollStableWrite(lastStableOffset)) != null) {
       if (!abortedBatches.isAborted(write.getBaseOffset())) {
         applyBatch(write.getBatch());
       }

@@ -62,7 +62,7 @@ final class PartitionState {
     lastWriteEpoch = leaderEpochs.isEmpty() ? -1 : leaderEpochs.getLast().leaderEpoch();
     abortedBatches = snapshot.decodeAbortedBatches();
     sequences = SequenceTable.decodeTable(snapshot.sequenceTable());
-    keyedRecords = new KeyedRecords(snapshot.keyedRecords(), snapshot.unstableKeyedWrites());
+    keyedRecords = new KeyedRecords(snapshot, abortedBatches);
     hasExpiredProducers = snapshot.hasExpiredProducers();
     for (int index = 0; index < snapshot.transactions().size(); index++) {
       PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
@@ -282,6 +282,7 @@ final class PartitionState {
     if (transaction != null) {
       setOutcome(transaction, committed);
       unmarkedTransactions.removeTransaction(transaction);
+      keyedRecords.applyMarker(id, committed);
     }
   }
 

@@ -1,20 +1,12 @@
 package io.verdict.server.broker;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The layout and validation of Kafka's v2 record batch. */
@@ -41,14 +33,16 @@ public final class RecordBatches {
   /** Bounds the time that one compressed batch takes on an event loop, and on every consumer. */
   static final int MAX_DECOMPRESSED_BYTES = 32 << 20;
 
-  private static final long SNAPPY_MAGIC = 0x82534e4150505900L;
-  private static final int SNAPPY_HEADER_BYTES = 16;
-  private static final int COMPRESSION_MASK = 0x07;
+  static final int COMPRESSION_MASK = 0x07;
+
+  /** librdkafka parses no more. */
+  private static final int MAX_HEADERS_PER_RECORD = 100_000;
+
   private static final int TRANSACTIONAL_FLAG = 0x10;
 
   private RecordBatches() {}
 
-  static int getRecordCount(byte[] batch) {
+  public static int getRecordCount(byte[] batch) {
     return ByteBuffer.wrap(batch).getInt(RECORD_COUNT);
   }
 
@@ -100,11 +94,18 @@ public final class RecordBatches {
           + " and lastOffsetDelta="
           + buffer.getInt(LAST_OFFSET_DELTA);
     }
+    long producerId = buffer.getLong(PRODUCER_ID);
+    short epoch = buffer.getShort(PRODUCER_EPOCH);
+    int sequence = buffer.getInt(BASE_SEQUENCE);
+    if ((producerId != RecordBatch.NO_PRODUCER_ID || (attributes & TRANSACTIONAL_FLAG) != 0)
+        && (producerId < 0 || epoch < 0 || sequence < 0)) {
+      return "Batch has producerId=%d, producerEpoch=%d and baseSequence=%d; none may be negative"
+          .formatted(producerId, epoch, sequence);
+    }
     long maxTimestamp;
     try {
-      ByteBuffer records =
-          decompressRecords(buffer.slice(RECORDS, batch.length - RECORDS), attributes);
-      maxTimestamp = validateRecords(records, recordCount, buffer.getLong(BASE_TIMESTAMP));
+      maxTimestamp =
+          validateRecords(new RecordCursor(buffer, BatchCompression.decompressNewBatch(buffer)));
     } catch (IOException | RuntimeException e) {
       // The decompressors report malformed input with many unchecked exception types.
       return "Batch has malformed records: " + e;
@@ -120,37 +121,52 @@ public final class RecordBatches {
    * differ, because kafkajs assigns new ones to a retry.
    */
   static boolean haveSameRecords(ByteBuffer first, ByteBuffer second) {
-    return first.getInt(RECORD_COUNT) == second.getInt(RECORD_COUNT)
-        && (sliceChecksummedBytes(first).equals(sliceChecksummedBytes(second))
-            || Iterables.elementsEqual(listContents(first), listContents(second)));
+    if (first.getInt(RECORD_COUNT) != second.getInt(RECORD_COUNT)) {
+      return false;
+    }
+    if (sliceChecksummedBytes(first).equals(sliceChecksummedBytes(second))) {
+      return true;
+    }
+    RecordCursor firstRecords = RecordCursor.openBatch(first);
+    RecordCursor secondRecords = RecordCursor.openBatch(second);
+    while (firstRecords.readRecord() && secondRecords.readRecord()) {
+      if (!firstRecords.getEncodedContent().equals(secondRecords.getEncodedContent())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static RecordBatch wrapBatch(byte[] batch) {
     return MemoryRecords.readableRecords(ByteBuffer.wrap(batch)).firstBatch();
   }
 
-  /** Decodes the records of a valid batch one at a time. */
-  static void visitRecords(byte[] batch, Consumer<Record> visitor) {
-    try (var records = wrapBatch(batch).streamingIterator(BufferSupplier.NO_CACHING)) {
-      records.forEachRemaining(visitor);
+  /** Passes {@code visitor} a cursor at each record of a valid batch. */
+  static void visitRecords(byte[] batch, Consumer<RecordCursor> visitor) {
+    RecordCursor records = RecordCursor.openBatch(ByteBuffer.wrap(batch));
+    while (records.readRecord()) {
+      visitor.accept(records);
     }
+  }
+
+  /** Returns a cursor at the first record of a valid batch that meets {@code condition}. */
+  static @Nullable RecordCursor findRecord(ByteBuffer batch, Predicate<RecordCursor> condition) {
+    RecordCursor records = RecordCursor.openBatch(batch);
+    while (records.readRecord()) {
+      if (condition.test(records)) {
+        return records;
+      }
+    }
+    return null;
   }
 
   /** Requires a valid batch. */
   public static boolean hasRecordWithoutKey(byte[] batch) {
-    try (var records = wrapBatch(batch).streamingIterator(BufferSupplier.NO_CACHING)) {
-      return !Iterators.all(records, Record::hasKey);
-    }
+    return findRecord(ByteBuffer.wrap(batch), record -> !record.hasKey()) != null;
   }
 
   private static ByteBuffer sliceChecksummedBytes(ByteBuffer batch) {
     return batch.slice(ATTRIBUTES, batch.limit() - ATTRIBUTES);
-  }
-
-  private static Iterable<SimpleRecord> listContents(ByteBuffer batch) {
-    return Iterables.transform(
-        MemoryRecords.readableRecords(batch).records(),
-        record -> new SimpleRecord(0, record.key(), record.value(), record.headers()));
   }
 
   static int computeChecksum(byte[] batch) {
@@ -159,79 +175,21 @@ public final class RecordBatches {
     return (int) checksum.getValue();
   }
 
-  private static ByteBuffer decompressRecords(ByteBuffer records, int attributes)
-      throws IOException {
-    CompressionType type = CompressionType.forId(attributes & COMPRESSION_MASK);
-    if (type == CompressionType.NONE) {
-      return records;
-    }
-    if (type == CompressionType.SNAPPY) {
-      validateSnappySizes(records.duplicate());
-    }
-    try (InputStream input =
-        Compression.of(type).build().wrapForInput(records, (byte) 2, BufferSupplier.NO_CACHING)) {
-      byte[] bytes = input.readNBytes(MAX_DECOMPRESSED_BYTES + 1);
-      checkFormat(bytes.length <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
-      return ByteBuffer.wrap(bytes);
-    }
-  }
-
-  /**
-   * The Snappy library allocates the sizes that its input declares, and throws an {@link Error} for
-   * some. The input is one raw block, or a header and blocks with a length prefix.
-   */
-  private static void validateSnappySizes(ByteBuffer input) {
-    if (input.remaining() < SNAPPY_HEADER_BYTES || input.getLong(0) != SNAPPY_MAGIC) {
-      validateSnappyBlock(input);
-      return;
-    }
-    input.position(SNAPPY_HEADER_BYTES);
-    while (input.hasRemaining()) {
-      int length = input.getInt();
-      checkFormat(length > 0 && length <= input.remaining(), "Snappy block length is out of range");
-      validateSnappyBlock(input.slice(input.position(), length));
-      input.position(input.position() + length);
-    }
-  }
-
-  private static void validateSnappyBlock(ByteBuffer block) {
-    int size = ByteUtils.readUnsignedVarint(block);
-    checkFormat(size >= 0 && size <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
-  }
-
   /** Returns the maximum timestamp. */
-  private static long validateRecords(ByteBuffer records, int recordCount, long baseTimestamp) {
+  private static long validateRecords(RecordCursor records) {
     long maxTimestamp = -1;
-    for (int index = 0; index < recordCount; index++) {
-      int length = ByteUtils.readVarint(records);
-      long endPosition = (long) records.position() + length;
-      checkFormat(records.get() == 0, "record attributes are not 0");
-      long timestamp = baseTimestamp + ByteUtils.readVarlong(records);
-      checkFormat(timestamp >= -1, "timestamp is negative");
-      maxTimestamp = Math.max(maxTimestamp, timestamp);
-      checkFormat(ByteUtils.readVarint(records) == index, "offset deltas are not consecutive");
-      skipField(records, -1); // Key.
-      skipField(records, -1); // Value.
-      int headerCount = ByteUtils.readVarint(records);
-      checkFormat(headerCount >= 0, "header count is negative");
-      for (int headerIndex = 0; headerIndex < headerCount; headerIndex++) {
-        skipField(records, 0); // Header key, which is never null.
-        skipField(records, -1); // Header value.
-      }
-      checkFormat(records.position() == endPosition, "record length does not match its fields");
+    for (int index = 0; records.readRecord(); index++) {
+      checkFormat(records.getTimestamp() >= -1, "timestamp is negative");
+      checkFormat(records.getOffsetDelta() == index, "offset deltas are not consecutive");
+      checkFormat(
+          records.getHeaderCount() <= MAX_HEADERS_PER_RECORD,
+          "record has more than " + MAX_HEADERS_PER_RECORD + " headers");
+      maxTimestamp = Math.max(maxTimestamp, records.getTimestamp());
     }
-    checkFormat(!records.hasRemaining(), "bytes follow the last record");
     return maxTimestamp;
   }
 
-  private static void skipField(ByteBuffer records, int minLength) {
-    int length = ByteUtils.readVarint(records);
-    checkFormat(
-        length >= minLength && length <= records.remaining(), "field length is out of range");
-    records.position(records.position() + Math.max(length, 0));
-  }
-
-  private static void checkFormat(boolean condition, String defect) {
+  static void checkFormat(boolean condition, String defect) {
     if (!condition) {
       throw new IllegalArgumentException(defect);
     }

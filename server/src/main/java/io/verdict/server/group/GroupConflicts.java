@@ -1,8 +1,10 @@
 package io.verdict.server.group;
 
+import com.google.common.hash.Hashing;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.Clock;
 import io.verdict.server.runtime.ChangeTracker;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.requests.ApiError;
@@ -16,6 +18,9 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
  */
 final class GroupConflicts {
   private static final int MAX_RESOURCE_COUNT = 100_000;
+
+  /** A tracked resource takes about a quarter of this. */
+  private static final int HEAP_LIMIT_BYTES_PER_RESOURCE = 440;
 
   /** A member, by its instance id if it is static and else by its member id. */
   record MemberKey(String consumerGroupId, String name) {}
@@ -36,23 +41,27 @@ final class GroupConflicts {
   }
 
   private final Clock clock;
-  private final ChangeTracker<Object> tracker;
+
+  /** Has hashes, because a refused request may name resources of many kilobytes. */
+  private final ChangeTracker<Long> tracker;
 
   /** With {@code hasRecords}, earlier coordinators may have changed anything until now. */
-  GroupConflicts(Clock clock, boolean hasRecords) {
+  GroupConflicts(Clock clock, boolean hasRecords, long heapLimitBytes) {
     this.clock = clock;
     tracker =
         new ChangeTracker<>(
-            hasRecords ? clock.getMonotonicNanos() : Long.MIN_VALUE, MAX_RESOURCE_COUNT);
+            hasRecords ? clock.getMonotonicNanos() : Long.MIN_VALUE,
+            (int) Math.min(MAX_RESOURCE_COUNT, heapLimitBytes / HEAP_LIMIT_BYTES_PER_RESOURCE));
   }
 
   /** Records a request's changes, or throws {@link ConflictException} and records none. */
   void admitChanges(List<?> resources, RequestOrder order) {
-    if (resources.stream().anyMatch(resource -> tracker.hasConflict(resource, order))) {
+    List<Long> hashes = resources.stream().map(GroupConflicts::hashResource).toList();
+    if (hashes.stream().anyMatch(hash -> tracker.hasConflict(hash, order))) {
       throw new ConflictException();
     }
     long nowNanos = clock.getMonotonicNanos();
-    resources.forEach(resource -> tracker.recordChange(resource, nowNanos, order));
+    hashes.forEach(hash -> tracker.recordChange(hash, nowNanos, order));
   }
 
   /** Admits the records of {@code result}, which must not have been applied, and returns it. */
@@ -65,5 +74,11 @@ final class GroupConflicts {
             .toList(),
         order);
     return result;
+  }
+
+  private static long hashResource(Object resource) {
+    return Hashing.farmHashFingerprint64()
+        .hashString(resource.toString(), StandardCharsets.UTF_8)
+        .asLong();
   }
 }

@@ -4,6 +4,7 @@ import io.verdict.protocol.net.Clock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 
 /**
@@ -15,6 +16,7 @@ final class JoinBudget {
   private static final long MEMBER_OVERHEAD_BYTES = 512;
 
   private final Clock clock;
+  private final LongSupplier heapLimit;
   private final Map<Object, Reservation> reservations = new HashMap<>();
   private long reservedBytes;
 
@@ -22,7 +24,9 @@ final class JoinBudget {
 
   private record Reservation(long sizeBytes, long expiryNanos) {}
 
-  JoinBudget(Clock clock) {
+  /** Joins may take half of {@code heapLimit}, the limit on the partition's stored state. */
+  JoinBudget(Clock clock, LongSupplier heapLimit) {
+    this.heapLimit = heapLimit;
     this.clock = clock;
   }
 
@@ -33,7 +37,7 @@ final class JoinBudget {
     Reservation previous = reservations.get(key);
     long sizeBytes = MEMBER_OVERHEAD_BYTES + requestBytes;
     long addedBytes = sizeBytes - (previous == null ? 0 : previous.sizeBytes());
-    if (reservedBytes + addedBytes > MAX_BYTES) {
+    if (reservedBytes + addedBytes > Math.min(MAX_BYTES, heapLimit.getAsLong() / 2)) {
       return false;
     }
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(join.sessionTimeoutMs());

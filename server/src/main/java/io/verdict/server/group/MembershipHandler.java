@@ -199,6 +199,7 @@ final class MembershipHandler {
           (coordinator, result) ->
               coordinator.executeWrite(
                   groups -> {
+                    coordinator.getPatterns().admitHeartbeat(data);
                     if (data.memberEpoch() == 0) {
                       checkConvertible(groups, data.groupId());
                     }

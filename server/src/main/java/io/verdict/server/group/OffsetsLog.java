@@ -2,17 +2,20 @@ package io.verdict.server.group;
 
 import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.KeyedLog;
 import io.verdict.server.broker.KeyedRecords.KeyedRecord;
+import io.verdict.server.broker.KeyedRecords.Size;
 import io.verdict.server.broker.KeyedRecords.UnstableBatch;
+import io.verdict.server.broker.RecordBatches;
+import io.verdict.server.group.OffsetsBudget.EncodedRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -24,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes, appends and replays the records of one coordinator, and tracks their commit. */
 final class OffsetsLog {
-  /** The latest records are on the heap of every replica, and in each of its snapshots. */
-  private static final long MAX_STATE_BYTES = 32 << 20;
-
   /** Leaves room for the framing of the records within the limit on a batch. */
   private static final int MAX_ATOMIC_BYTES = 6 << 20;
 
@@ -36,6 +36,7 @@ final class OffsetsLog {
   private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
   private final KeyedLog log;
+  private final OffsetsBudget budget;
   private final Runnable onFailure;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long appendedBatchCount;
@@ -52,8 +53,9 @@ final class OffsetsLog {
   private record Waiter(long batchCount, Runnable onCommit, Runnable onClose) {}
 
   /** Calls {@code onFailure}, which must close this log, when an append is refused or lost. */
-  OffsetsLog(KeyedLog log, Runnable onFailure) {
+  OffsetsLog(KeyedLog log, LongSupplier heapLimit, Runnable onFailure) {
     this.log = log;
+    this.budget = new OffsetsBudget(log, heapLimit);
     this.onFailure = onFailure;
   }
 
@@ -83,7 +85,7 @@ final class OffsetsLog {
     }
   }
 
-  private static void replayRecord(
+  private void replayRecord(
       long offset,
       @Nullable TransactionId openTransactionId,
       byte[] key,
@@ -93,10 +95,10 @@ final class OffsetsLog {
     if (Arrays.equals(key, SessionTracker.RECORD_KEY)) {
       sessions.restoreCheckpoint(Objects.requireNonNull(value));
     } else {
-      visitor.visitRecord(
-          offset,
-          openTransactionId,
-          SERDE.deserialize(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value)));
+      CoordinatorRecord record =
+          SERDE.deserialize(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value));
+      budget.trackRecord(new EncodedRecord(record, key, value));
+      visitor.visitRecord(offset, openTransactionId, record);
     }
   }
 
@@ -108,45 +110,64 @@ final class OffsetsLog {
   }
 
   /**
-   * Returns one batch if {@code isAtomic}, and none without records.
+   * Returns one batch if {@code isAtomic}, and none without records. The caller must append them.
    *
    * @throws ApiException if the records exceed a size limit
    */
   List<byte[]> encodeBatches(
       List<CoordinatorRecord> records, boolean isAtomic, long timestampMillis) {
-    return Lists.partition(records, isAtomic ? Integer.MAX_VALUE : RECORDS_PER_NON_ATOMIC_BATCH)
-        .stream()
-        .map(part -> encodeBatch(part, timestampMillis))
-        .toList();
+    List<EncodedRecord> encoded = new ArrayList<>();
+    List<byte[]> batches = new ArrayList<>();
+    for (List<CoordinatorRecord> part :
+        Lists.partition(records, isAtomic ? Integer.MAX_VALUE : RECORDS_PER_NON_ATOMIC_BATCH)) {
+      List<EncodedRecord> encodedPart = encodeRecords(part);
+      encoded.addAll(encodedPart);
+      batches.add(encodeBatch(encodedPart, timestampMillis));
+    }
+    budget.admitRecords(encoded);
+    encoded.forEach(budget::trackRecord);
+    return batches;
   }
 
-  private byte[] encodeBatch(List<CoordinatorRecord> records, long timestampMillis) {
-    List<SimpleRecord> encoded = new ArrayList<>();
+  private static List<EncodedRecord> encodeRecords(List<CoordinatorRecord> records) {
+    List<EncodedRecord> encoded = new ArrayList<>();
     long sizeBytes = 0;
     for (CoordinatorRecord record : records) {
-      byte[] key = SERDE.serializeKey(record);
-      byte[] value = SERDE.serializeValue(record);
-      sizeBytes += RECORD_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+      EncodedRecord next =
+          new EncodedRecord(record, SERDE.serializeKey(record), SERDE.serializeValue(record));
+      sizeBytes += RECORD_OVERHEAD_BYTES + next.getSizeBytes();
       if (sizeBytes > MAX_ATOMIC_BYTES) {
         throw Errors.INVALID_COMMIT_OFFSET_SIZE.exception(
             "The change exceeds " + MAX_ATOMIC_BYTES + " bytes");
       }
-      if (value != null && log.getSizeBytes() >= MAX_STATE_BYTES && !log.containsKey(key)) {
-        throw Errors.POLICY_VIOLATION.exception(
-            "The groups and offsets in this partition of %s exceed %d bytes; delete unused groups"
-                .formatted(OffsetsTopic.NAME, MAX_STATE_BYTES));
-      }
-      encoded.add(new SimpleRecord(Math.max(0, timestampMillis), key, value));
+      encoded.add(next);
     }
-    return Utils.toArray(
-        MemoryRecords.withRecords(Compression.NONE, encoded.toArray(SimpleRecord[]::new)).buffer());
+    return encoded;
+  }
+
+  private static byte[] encodeBatch(List<EncodedRecord> records, long timestampMillis) {
+    SimpleRecord[] elements =
+        records.stream()
+            .map(
+                record ->
+                    new SimpleRecord(Math.max(0, timestampMillis), record.key(), record.value()))
+            .toArray(SimpleRecord[]::new);
+    return Utils.toArray(MemoryRecords.withRecords(Compression.NONE, elements).buffer());
   }
 
   void appendBatch(byte[] batch, @Nullable TransactionId transactionId, int timeoutMillis) {
     if (!isClosed) {
       appendedBatchCount++;
+      Size size = new Size(RecordBatches.getRecordCount(batch), batch.length);
+      budget.reserveBatch(size);
       log.appendBatch(
-          batch, transactionId, timeoutMillis, (error, baseOffset) -> completeAppend(error));
+          batch,
+          transactionId,
+          timeoutMillis,
+          (error, baseOffset) -> {
+            budget.releaseBatch(size);
+            completeAppend(error);
+          });
     }
   }
 

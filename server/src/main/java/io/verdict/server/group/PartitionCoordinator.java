@@ -63,6 +63,7 @@ final class PartitionCoordinator {
   private final SessionTracker sessions;
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
+  private final SubscriptionPatterns patterns = new SubscriptionPatterns();
   private final CoordinatorTimers timers;
   private final PendingTransactions transactions;
   private final ProducerConnections producerConnections;
@@ -89,12 +90,18 @@ final class PartitionCoordinator {
     this.context = context;
     this.partition = partition;
     this.leaderEpoch = partition.getLeaderEpoch();
-    this.log = new OffsetsLog(keyedLog, this::close);
+    HeapShare heap =
+        new HeapShare(
+            context.cluster()::getMetadata,
+            partition.getGroupId(),
+            Runtime.getRuntime().maxMemory());
+    this.log = new OffsetsLog(keyedLog, heap::getLimitBytes, this::close);
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
     this.producerConnections = new ProducerConnections(context.loop());
-    this.joinBudget = new JoinBudget(context.loop());
-    this.conflicts = new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0);
+    this.joinBudget = new JoinBudget(context.loop(), heap::getLimitBytes);
+    this.conflicts =
+        new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
     this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, clock, timers);
@@ -139,6 +146,10 @@ final class PartitionCoordinator {
 
   ProducerConnections getProducerConnections() {
     return producerConnections;
+  }
+
+  SubscriptionPatterns getPatterns() {
+    return patterns;
   }
 
   JoinBudget getJoinBudget() {
@@ -436,7 +447,7 @@ final class PartitionCoordinator {
         transactionId == null
             ? RecordBatch.NO_PRODUCER_ID
             : transactions.addRecord(transactionId, record);
-    groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, record);
+    groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, patterns.trackRecord(record));
   }
 
   private void applyOutcome(TransactionId transactionId, boolean committed) {

@@ -4,6 +4,7 @@ import static io.verdict.server.group.GroupFixture.GROUP;
 import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.server.broker.Partition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -57,6 +58,30 @@ class RandomGroupRequestTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void answersEveryRequestAndReloadsItsState(int seed) {
+    runRequests(seed, () -> {});
+  }
+
+  /** Each load then replays unstable writes, from which the superseded ones were dropped. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void reloadsItsStateBehindOpenTransactions(int seed) {
+    runRequests(seed, this::openTransaction);
+  }
+
+  private void openTransaction() {
+    // This group shares its partition with GROUP.
+    var commit =
+        GroupFixture.createCommit(
+                fixture.openKafkaProducer("open-" + responses.size(), 900_000),
+                GroupFixture.Member.NONE,
+                1)
+            .setGroupId("Group");
+    fixture.callCoordinator(commit, 5, GroupFixture::getTransactionalErrorCode);
+    Partition partition = fixture.getOffsetsPartition(fixture.findCoordinator());
+    assertThat(partition.getLastStableOffset()).isLessThan(partition.getLogEndOffset());
+  }
+
+  private void runRequests(int seed, Runnable afterFailover) {
     random = new Random(seed);
     fixture.commitOffset(0);
     for (int index = 1; index <= REQUEST_COUNT; index++) {
@@ -72,6 +97,7 @@ class RandomGroupRequestTest {
         fixture.simulator.getNetwork().healLinks();
         fixture.simulator.runFor(Duration.ofSeconds(3));
         assertThat(fixture.waitForStableOffset()).isEqualTo(expectedOffset);
+        afterFailover.run();
       }
     }
 

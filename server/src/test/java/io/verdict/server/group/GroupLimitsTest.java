@@ -1,0 +1,111 @@
+package io.verdict.server.group;
+
+import static io.verdict.server.group.GroupFixture.GROUP;
+import static io.verdict.server.group.GroupFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.server.broker.KeyedLog;
+import io.verdict.server.group.GroupFixture.KafkaTransaction;
+import io.verdict.server.group.GroupFixture.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GroupLimitsTest {
+  private final GroupFixture fixture = new GroupFixture();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsSupersededCommitsBehindOpenTransaction(boolean commit) {
+    KafkaTransaction open = fixture.openKafkaProducer("open", 900_000);
+    assertThat(fixture.sendOffset(open, Member.NONE, 1)).isEqualTo(Errors.NONE);
+    KafkaTransaction other = fixture.openKafkaProducer("other", 900_000);
+    for (int offset = 10; offset <= 300; offset += 10) {
+      fixture.commitOffset(offset);
+      assertThat(fixture.sendOffset(other, Member.NONE, offset + 1)).isEqualTo(Errors.NONE);
+      other = fixture.endTransaction(other, /* commit= */ true);
+      assertThat(fixture.sendOffset(other, Member.NONE, offset + 2)).isEqualTo(Errors.NONE);
+      other = fixture.endTransaction(other, /* commit= */ false);
+    }
+    fixture.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(getKeyedLog().listUnstableBatches().size()).isEqualTo(2);
+    fixture.failOverCoordinator();
+    fixture.endTransaction(open, commit);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(301);
+    fixture.failOverCoordinator();
+    assertThat(fixture.waitForStableOffset()).isEqualTo(301);
+  }
+
+  @Test
+  void refusesGrowthOfExistingOffsets() {
+    fixture.awaitResult(fixture.admin.createTopicAsync("wide", 50, Map.of()));
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    fixture.commitOffset(1);
+    List<String> groupIds =
+        IntStream.range(0, 100_000)
+            .mapToObj(number -> "group-" + number)
+            .filter(id -> Math.floorMod(id.hashCode() - GROUP.hashCode(), 16) == 0)
+            .limit(70)
+            .toList();
+    assertThat(groupIds.stream().map(id -> commitOffsets(id, ""))).containsOnly(Errors.NONE);
+
+    assertThat(groupIds.stream().map(id -> commitOffsets(id, "€".repeat(4_096))))
+        .containsOnly(Errors.NONE, Errors.POLICY_VIOLATION);
+
+    assertThat(getKeyedLog().getStableSize().sizeBytes()).isLessThan(32 << 20);
+    assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "short")))
+        .isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"((.?){1000}){100}", "((a{1000}){1000}){1000}", "(?i)\\x{1c80}"})
+  void refusesCostlySubscriptionPattern(String pattern) {
+    assertThat(subscribeToPattern("first", pattern)).isEqualTo(Errors.INVALID_REGULAR_EXPRESSION);
+    assertThat(subscribeToPattern("second", "[a-z._-]{1,249}")).isEqualTo(Errors.NONE);
+  }
+
+  private Errors subscribeToPattern(String memberId, String pattern) {
+    ConsumerGroupHeartbeatRequestData join =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(memberId)
+            .setRebalanceTimeoutMs(1_000)
+            .setTopicPartitions(List.of())
+            .setSubscribedTopicRegex(pattern);
+    return Errors.forCode(
+        fixture
+            .callCoordinator(join, 1, ConsumerGroupHeartbeatResponseData::errorCode)
+            .errorCode());
+  }
+
+  private Errors commitOffsets(String groupId, String metadata) {
+    OffsetCommitRequestTopic topic = new OffsetCommitRequestTopic().setName("wide");
+    for (int index = 0; index < 50; index++) {
+      topic
+          .partitions()
+          .add(
+              new OffsetCommitRequestPartition()
+                  .setPartitionIndex(index)
+                  .setCommittedMetadata(metadata));
+    }
+    return fixture.commitOffset(
+        new OffsetCommitRequestData().setGroupId(groupId).setTopics(List.of(topic)));
+  }
+
+  private KeyedLog getKeyedLog() {
+    return Objects.requireNonNull(
+        fixture.getOffsetsPartition(fixture.findCoordinator()).getKeyedLog());
+  }
+}
