@@ -44,7 +44,7 @@ final class KafkaRequests {
       case FETCH, METADATA -> 12;
       case OFFSET_COMMIT, OFFSET_FETCH, JOIN_GROUP -> 9;
       case CREATE_TOPICS, DELETE_TOPICS -> 5;
-      case API_VERSIONS, FIND_COORDINATOR, HEARTBEAT -> 4;
+      case API_VERSIONS, FIND_COORDINATOR, HEARTBEAT, LIST_OFFSETS -> 4;
       default -> apiKey.oldestVersion();
     };
   }

@@ -1,6 +1,9 @@
 package io.verdict.server.broker;
 
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.TransactionTiming;
 import java.util.function.Consumer;
@@ -18,6 +21,21 @@ record BrokerContext(
     Consumer<PartitionLeader> markerSink) {
   TransactionTiming getTiming() {
     return new TransactionTiming(cluster.getTiming());
+  }
+
+  /**
+   * Reports whether the topic of {@code groupId} had {@code config} at some time after this call.
+   * Removing records requires that, since a broker may have missed a change of the settings.
+   */
+  void confirmTopicConfig(int groupId, TopicConfig config, Consumer<Boolean> callback) {
+    cluster.confirmMetadata(
+        isConfirmed -> {
+          PartitionMetadata partition = cluster.getMetadata().getPartition(groupId);
+          TopicMetadata topic =
+              partition == null ? null : cluster.getMetadata().getTopic(partition.topicId());
+          callback.accept(
+              isConfirmed && topic != null && config.equals(TopicConfig.parse(topic.configs())));
+        });
   }
 
   /** Returns whether every node is known to decode the entries and snapshots of {@code version}. */

@@ -37,6 +37,10 @@ final class CompactionPass {
   private final CompactionQueue queue;
   private final int chunkBytes;
   private final TopicConfig config;
+
+  /** The log time at which the pass measures all ages. {@link #config} was confirmed after it. */
+  private final long planMillis;
+
   private final Consumer<ErrorCode> callback;
   private final CompactionFilter filter;
   private final long dirtyOffset;
@@ -56,12 +60,14 @@ final class CompactionPass {
       BrokerContext context,
       TopicConfig config,
       List<DirtySegment> segments,
+      long planMillis,
       Consumer<ErrorCode> callback) {
     this.partition = partition;
     this.cleaner = cleaner;
     this.queue = context.compactions();
     this.chunkBytes = context.config().chunkBytes();
     this.config = config;
+    this.planMillis = planMillis;
     this.callback = callback;
     PartitionState state = partition.getState();
     chunkStartOffset = state.compactedLog.getStartOffset();
@@ -70,7 +76,7 @@ final class CompactionPass {
     endOffset = dirtyOffset;
     for (DirtySegment segment : segments) {
       endOffset = segment.endOffset();
-      appendMillisByEndOffset.put(endOffset, cleaner.getTimeMillis() - segment.ageMillis());
+      appendMillisByEndOffset.put(endOffset, planMillis - segment.ageMillis());
     }
     Set<Long> producerIds = new LongHashSet();
     state.sequences.visitProducers(
@@ -93,9 +99,8 @@ final class CompactionPass {
   }
 
   private void copySurvivors() {
-    long timeMillis = cleaner.getTimeMillis();
     if (readOffset < endOffset && survivorBytes < chunkBytes) {
-      visitNextPage(batch -> filterBatch(batch, timeMillis), this::copySurvivors);
+      visitNextPage(this::filterBatch, this::copySurvivors);
     } else if (expiredOffset > chunkStartOffset) {
       chunkStartOffset = expiredOffset;
       cleaner.deleteRecords(expiredOffset, this::continueAfterAppend);
@@ -106,14 +111,14 @@ final class CompactionPass {
     }
   }
 
-  private void filterBatch(CompactedBatch batch, long timeMillis) {
-    if (config.isExpired(timeMillis - batch.appendMillis())) {
+  private void filterBatch(CompactedBatch batch) {
+    if (config.isExpired(planMillis - batch.appendMillis())) {
       expiredOffset = batch.endOffset();
       survivors.clear();
       survivorBytes = 0;
       return;
     }
-    CompactedBatch survivor = filter.filterBatch(batch, timeMillis, config.deleteRetentionMillis());
+    CompactedBatch survivor = filter.filterBatch(batch, planMillis, config.deleteRetentionMillis());
     if (survivor != null) {
       survivors.add(survivor);
       survivorBytes += getMaxSize(survivor);
@@ -144,6 +149,7 @@ final class CompactionPass {
   private ControlEntry createEntry(
       long index, long startOffset, long nextOffset, List<CompactedBatch> batches) {
     long timeMillis = cleaner.getTimeMillis();
+    batches.replaceAll(batch -> setFirstCompactionTime(batch, timeMillis));
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     long appendMillis = timeMillis;
     long tombstoneMillis = NO_TOMBSTONE;
@@ -162,6 +168,21 @@ final class CompactionPass {
         new CompactedLog.Chunk(
             index, nextOffset, data.length, maxTimestamp, appendMillis, tombstoneMillis),
         data);
+  }
+
+  /** Consumers read the records that a new tombstone deletes until its chunk commits. */
+  private CompactedBatch setFirstCompactionTime(CompactedBatch batch, long timeMillis) {
+    if (batch.endOffset() <= dirtyOffset || batch.tombstoneMillis() == NO_TOMBSTONE) {
+      return batch;
+    }
+    return new CompactedBatch(
+        batch.baseOffset(),
+        batch.endOffset(),
+        batch.appendMillis(),
+        timeMillis,
+        batch.producerId(),
+        batch.digest(),
+        batch.records());
   }
 
   private void continueAfterAppend(ErrorCode error) {

@@ -8,10 +8,11 @@ import java.util.List;
 /**
  * A closed segment with records that are neither compacted nor deleted.
  *
- * @param sizeBytes excludes the chunks in the segment
+ * @param sizeBytes excludes the segment's head and chunks
+ * @param isPartial whether {@code sizeBytes} includes records that are compacted or deleted
  * @param ageMillis the minimum age of its records
  */
-record DirtySegment(long endOffset, long sizeBytes, long ageMillis) {
+record DirtySegment(long endOffset, long sizeBytes, boolean isPartial, long ageMillis) {
   /**
    * Lists the segments with records from {@code startOffset} up to {@code endOffset}.
    *
@@ -28,7 +29,11 @@ record DirtySegment(long endOffset, long sizeBytes, long ageMillis) {
         Segment segment = segments.get(index);
         long chunkBytes = next.appendedChunkBytes() - heads.get(index).appendedChunkBytes();
         dirtySegments.add(
-            new DirtySegment(offset, segment.sizeBytes() - chunkBytes, segment.ageMillis()));
+            new DirtySegment(
+                offset,
+                segment.entryBytes() - chunkBytes,
+                heads.get(index).baseOffset() < startOffset,
+                segment.ageMillis()));
       }
     }
     return dirtySegments;

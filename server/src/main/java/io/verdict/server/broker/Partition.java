@@ -58,7 +58,7 @@ public final class Partition {
     this.segmentHeads = new SegmentHeads(replica);
     this.reader = new PartitionReader(this, replica, segmentHeads);
     this.writeFinder = new WriteFinder(context.loop(), this, context.config().maxPendingWrites());
-    this.retention = new Retention(this, replica, segmentHeads);
+    this.retention = new Retention(context, this, replica, segmentHeads);
     this.idempotentExpiration = new IdempotentExpiration(context.config());
   }
 

@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.metadata.TopicConfig;
@@ -31,7 +32,7 @@ public final class PartitionCleaner {
   private boolean isPassRunning;
   private boolean hasOversizedBatch;
 
-  private record PendingEntry(long index, Consumer<ErrorCode> callback) {}
+  private record PendingEntry(long index, long timeMillis, Consumer<ErrorCode> callback) {}
 
   PartitionCleaner(BrokerContext context, Partition partition, PartitionLeader leader) {
     this.context = context;
@@ -79,7 +80,7 @@ public final class PartitionCleaner {
     long index = replica.appendEntry(entryFactory.apply(expectedIndex).encodeEntry());
     InvariantViolation.check(
         index == expectedIndex, "Entry has index=%d, expected %d", index, expectedIndex);
-    pendingEntries.add(new PendingEntry(index, callback));
+    pendingEntries.add(new PendingEntry(index, getTimeMillis(), callback));
   }
 
   void completeEntry(long index) {
@@ -98,8 +99,11 @@ public final class PartitionCleaner {
     context.loop().execute(() -> entry.callback().accept(error));
   }
 
+  /** Returns the log time. It stops while an entry commits, so no tombstone ages before that. */
   long getTimeMillis() {
-    return log.getTimeMillis(context.loop().getMonotonicNanos());
+    return pendingEntries.isEmpty()
+        ? log.getTimeMillis(context.loop().getMonotonicNanos())
+        : pendingEntries.element().timeMillis();
   }
 
   /** Returns whether this leader is active and its topic still has {@code config}. */
@@ -135,12 +139,30 @@ public final class PartitionCleaner {
     if (startOffset > log.getStartOffset()
         || (log.hasChunks()
             && log.getUnloggedMillis(context.loop().getMonotonicNanos()) > MAX_UNLOGGED_MILLIS)) {
-      if (pendingEntries.isEmpty()) {
-        deleteRecords(startOffset, error -> queuePass(config));
+      deleteExpiredRecords(config, startOffset);
+    } else {
+      List<DirtySegment> cleanable = selectCleanable(config, dirtySegments);
+      if (isPassDue(config, cleanable)) {
+        queuePass(config, cleanable);
       }
-    } else if (isPassDue(config, selectCleanable(config, dirtySegments))) {
-      queuePass(config);
     }
+  }
+
+  private void deleteExpiredRecords(TopicConfig config, long endOffset) {
+    context.confirmTopicConfig(
+        replica.getGroupId(),
+        config,
+        isConfirmed -> {
+          if (isConfirmed && isCurrent(config) && pendingEntries.isEmpty()) {
+            deleteRecords(
+                endOffset,
+                error -> {
+                  if (error == ErrorCode.NONE && isCurrent(config)) {
+                    runMaintenance(config);
+                  }
+                });
+          }
+        });
   }
 
   /** A transaction without a marker may need its original writes, to move them or to hide them. */
@@ -149,24 +171,28 @@ public final class PartitionCleaner {
         segments, heads, log.getEndOffset(), partition.getState().getFirstUnmarkedOffset());
   }
 
+  /** A chunk or segment with an unknown share of replaced records counts as empty. */
   private long findRetainedOffset(TopicConfig config, List<DirtySegment> segments) {
-    long offset = log.getStartOffset();
+    long retainedBytes = 0;
+    for (DirtySegment segment : Lists.reverse(segments)) {
+      if (config.isExpired(segment.ageMillis()) || config.reachesRetentionSize(retainedBytes)) {
+        return segment.endOffset();
+      }
+      retainedBytes += segment.isPartial() ? 0 : segment.sizeBytes();
+    }
     long timeMillis = getTimeMillis();
-    long remainingBytes = getChunkBytes() + sumSizes(segments);
-    for (Chunk chunk : log.getChunks()) {
-      remainingBytes -= chunk.sizeBytes();
+    List<Chunk> chunks = List.copyOf(log.getChunks());
+    for (int index = chunks.size() - 1; index >= 0; index--) {
+      Chunk chunk = chunks.get(index);
       if (config.isExpired(timeMillis - chunk.appendMillis())
-          || config.reachesRetentionSize(remainingBytes)) {
-        offset = chunk.endOffset();
+          || config.reachesRetentionSize(retainedBytes)) {
+        return chunk.endOffset();
       }
+      // An interrupted pass may have replaced the start of the chunk after its last one.
+      boolean isPartial = index > 0 && chunks.get(index - 1).index() > chunk.index();
+      retainedBytes += isPartial ? 0 : chunk.sizeBytes();
     }
-    for (DirtySegment segment : segments) {
-      remainingBytes -= segment.sizeBytes();
-      if (config.isExpired(segment.ageMillis()) || config.reachesRetentionSize(remainingBytes)) {
-        offset = segment.endOffset();
-      }
-    }
-    return offset;
+    return log.getStartOffset();
   }
 
   private static List<DirtySegment> selectCleanable(
@@ -185,51 +211,49 @@ public final class PartitionCleaner {
             || log.getChunks().stream().anyMatch(chunk -> chunk.tombstoneMillis() < horizonMillis));
   }
 
-  private void queuePass(TopicConfig config) {
-    if (!isPassQueued && !hasOversizedBatch) {
-      isPassQueued = true;
-      long compactedOffset = log.getEndOffset();
-      context
-          .compactions()
-          .addPass(
-              onEnded ->
-                  startPass(
-                      config,
-                      error -> {
-                        endPass(error, onEnded);
-                        if (error == ErrorCode.NONE
-                            && log.getEndOffset() > compactedOffset
-                            && isCurrent(config)) {
-                          // A pass ends early when its table of keys is full.
-                          runMaintenance(config);
-                        }
-                      }));
+  /** The pass removes only what was removable before {@code config} was confirmed. */
+  private void queuePass(TopicConfig config, List<DirtySegment> segments) {
+    if (isPassQueued || hasOversizedBatch) {
+      return;
     }
+    isPassQueued = true;
+    long timeMillis = getTimeMillis();
+    context.confirmTopicConfig(
+        replica.getGroupId(),
+        config,
+        isConfirmed -> {
+          isPassQueued = isConfirmed;
+          if (isConfirmed) {
+            context
+                .compactions()
+                .addPass(onEnded -> startPass(config, segments, timeMillis, onEnded));
+          }
+        });
   }
 
-  private void startPass(TopicConfig config, Consumer<ErrorCode> callback) {
-    if (!isCurrent(config)) {
-      callback.accept(ErrorCode.NOT_LEADER);
+  private void startPass(
+      TopicConfig config, List<DirtySegment> segments, long timeMillis, Runnable onEnded) {
+    long compactedOffset = log.getEndOffset();
+    List<DirtySegment> cleanable =
+        segments.stream().filter(segment -> segment.endOffset() > compactedOffset).toList();
+    if (!isCurrent(config) || !isPassDue(config, cleanable)) {
+      endPass(ErrorCode.NONE, onEnded);
       return;
     }
     isPassRunning = true;
-    List<Segment> segments = replica.getLogReader().getSegments();
-    partition
-        .getSegmentHeads()
-        .readHeads(
-            segments,
-            heads -> {
-              List<DirtySegment> cleanable =
-                  heads == null
-                      ? List.of()
-                      : selectCleanable(config, listDirtySegments(segments, heads));
-              if (isCurrent(config) && isPassDue(config, cleanable)) {
-                new CompactionPass(partition, this, context, config, cleanable, callback)
-                    .indexKeys();
-              } else {
-                callback.accept(ErrorCode.NONE);
-              }
-            });
+    Consumer<ErrorCode> callback =
+        error -> {
+          endPass(error, onEnded);
+          if (error == ErrorCode.NONE
+              && log.getEndOffset() > compactedOffset
+              && cleanable.stream().anyMatch(segment -> segment.endOffset() > log.getEndOffset())
+              && isCurrent(config)) {
+            // A pass ends early when its table of keys is full.
+            runMaintenance(config);
+          }
+        };
+    new CompactionPass(partition, this, context, config, cleanable, timeMillis, callback)
+        .indexKeys();
   }
 
   private void endPass(ErrorCode error, Runnable onEnded) {

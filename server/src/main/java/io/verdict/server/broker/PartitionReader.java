@@ -32,7 +32,7 @@ public final class PartitionReader {
   /**
    * The result of a search by timestamp.
    *
-   * @param offset -1, like the other values, if no committed record reaches the timestamp
+   * @param offset -1, like the other values, if no record reaches the timestamp
    */
   public record TimestampOffset(Status status, long offset, long timestamp, int leaderEpoch) {
     private static TimestampOffset createAbsent(Status status) {
@@ -58,7 +58,7 @@ public final class PartitionReader {
     if (offset >= partition.getLastStableOffset()) {
       return ReadResult.createEmpty(Status.OK, offset);
     }
-    AbortedRange range = getRecentAbortedRange();
+    AbortedRange range = getRecentAbortedRange(0);
     return range.containsOffset(offset) && !isCompacted(offset)
         ? collectCachedBatches(offset, maxBytes, range)
         : null;
@@ -70,17 +70,25 @@ public final class PartitionReader {
     if (cached != null) {
       callback.accept(cached);
     } else {
-      readStoredEntries(offset, maxBytes, callback);
+      readStoredEntries(offset, /* minEndOffset= */ 0, maxBytes, callback);
     }
   }
 
-  /** Finds the first committed record whose timestamp is at least {@code timestamp}. */
+  /** Finds the first record below the last stable offset that reaches {@code timestamp}. */
   public void findOffsetByTimestamp(long timestamp, Consumer<TimestampOffset> callback) {
+    findOffsetByTimestamp(timestamp, partition.getLastStableOffset(), callback);
+  }
+
+  /**
+   * Finds the first record that reaches {@code timestamp} and is not known to be aborted. The
+   * search covers at least the offsets below {@code endOffset}, which may be the log end offset.
+   */
+  public void findOffsetByTimestamp(
+      long timestamp, long endOffset, Consumer<TimestampOffset> callback) {
     if (partition.isDeleted()) {
       callback.accept(TimestampOffset.createAbsent(Status.UNAVAILABLE));
       return;
     }
-    long endOffset = partition.getLastStableOffset();
     if (timestamp > partition.getState().getMaxTimestamp()
         || partition.getLogStartOffset() >= endOffset) {
       callback.accept(TimestampOffset.createAbsent(Status.OK));
@@ -150,8 +158,10 @@ public final class PartitionReader {
     return partition.getState().compactedLog.containsOffset(offset);
   }
 
-  private AbortedRange getRecentAbortedRange() {
-    return new AbortedRange(partition.getState().abortedBatches, partition.getLastStableOffset());
+  private AbortedRange getRecentAbortedRange(long minEndOffset) {
+    return new AbortedRange(
+        partition.getState().abortedBatches,
+        Math.max(minEndOffset, partition.getLastStableOffset()));
   }
 
   private @Nullable ReadResult collectCachedBatches(long offset, int maxBytes, AbortedRange range) {
@@ -169,7 +179,9 @@ public final class PartitionReader {
     return collector.nextOffset > offset ? collector.getResult() : null;
   }
 
-  private void readStoredEntries(long offset, int maxBytes, Consumer<ReadResult> callback) {
+  /** Reads below the last stable offset, or below {@code minEndOffset} if that is higher. */
+  private void readStoredEntries(
+      long offset, long minEndOffset, int maxBytes, Consumer<ReadResult> callback) {
     if (isCompacted(offset)) {
       compactedReader.readPage(
           offset,
@@ -184,7 +196,9 @@ public final class PartitionReader {
             callback.accept(createFailure(offset));
           } else {
             readAbortedRange(
-                offset, range -> callback.accept(collectBatches(writes, offset, maxBytes, range)));
+                offset,
+                minEndOffset,
+                range -> callback.accept(collectBatches(writes, offset, maxBytes, range)));
           }
         };
     readWrites(offset, readBytes, onWrites);
@@ -221,8 +235,9 @@ public final class PartitionReader {
     }
   }
 
-  private void readAbortedRange(long offset, Consumer<@Nullable AbortedRange> callback) {
-    AbortedRange recent = getRecentAbortedRange();
+  private void readAbortedRange(
+      long offset, long minEndOffset, Consumer<@Nullable AbortedRange> callback) {
+    AbortedRange recent = getRecentAbortedRange(minEndOffset);
     if (offset >= recent.batches().getStartOffset()) {
       callback.accept(recent);
     } else {
@@ -286,7 +301,7 @@ public final class PartitionReader {
     }
   }
 
-  /** Scans committed records, because the log's timestamp index also covers aborted ones. */
+  /** Scans the records, because the log's timestamp index also covers aborted ones. */
   private final class TimestampScan {
     private final long timestamp;
     private final long endOffset;
@@ -304,7 +319,7 @@ public final class PartitionReader {
         callback.accept(TimestampOffset.createAbsent(Status.OK));
       } else {
         // A stored read always completes in a later iteration, which bounds the work per iteration.
-        readStoredEntries(startOffset, 1 << 20, this::scanBatches);
+        readStoredEntries(startOffset, endOffset, 1 << 20, this::scanBatches);
       }
     }
 

@@ -3,8 +3,10 @@ package io.verdict.server.broker;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.server.raft.LogReader.Segment;
 import io.verdict.server.raft.Replica;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes a replica's old segments, and tracks its log start offset. */
 final class Retention {
@@ -13,6 +15,7 @@ final class Retention {
   /** A query postpones the peer's deletions for 5 s, so queries must leave gaps. */
   private static final long MIN_PEER_QUERY_INTERVAL_MILLIS = 30_000;
 
+  private final BrokerContext context;
   private final Partition partition;
   private final Replica replica;
   private final SegmentHeads segmentHeads;
@@ -23,9 +26,14 @@ final class Retention {
   /** The highest index through which another replica is known to have deleted its entries. */
   private long peerBaseIndex;
 
+  /** The settings by which the records up to {@link #peerBaseIndex} were overdue. */
+  private @Nullable TopicConfig peerQueryConfig;
+
   private long nextPeerQueryMillis = Long.MIN_VALUE;
 
-  Retention(Partition partition, Replica replica, SegmentHeads segmentHeads) {
+  Retention(
+      BrokerContext context, Partition partition, Replica replica, SegmentHeads segmentHeads) {
+    this.context = context;
     this.partition = partition;
     this.replica = replica;
     this.segmentHeads = segmentHeads;
@@ -69,24 +77,63 @@ final class Retention {
           }
         });
 
-    if (config.isCompacted() || partition.getState().compactedLog.hasChunks()) {
+    deleteSegments(segments, 1, 0);
+    CompactedLog compactedLog = partition.getState().compactedLog;
+    if (config.isCompacted() || compactedLog.hasChunks()) {
       // A segment's size and age do not describe the chunks in it, so the leader expires records.
-      deleteSegments(segments, 1, 0);
       return;
     }
-    long remainingBytes = segments.stream().mapToLong(Segment::sizeBytes).sum();
+    long[] sizes = segments.stream().mapToLong(Segment::entryBytes).toArray();
+    long appendedChunkBytes = compactedLog.getAppendedBytes();
+    if (appendedChunkBytes == 0) {
+      deleteExcessSegments(segments, sizes, nowMillis, wallClockMillis, config);
+      return;
+    }
+    segmentHeads.readHeads(
+        segments,
+        heads -> {
+          // The chunks are deleted, so they retain nothing. Without heads, any entry may be one.
+          long endBytes = appendedChunkBytes;
+          for (int index = sizes.length - 1; index >= 0; index--) {
+            long chunkBytes =
+                heads == null ? sizes[index] : endBytes - heads.get(index).appendedChunkBytes();
+            sizes[index] -= chunkBytes;
+            endBytes -= chunkBytes;
+          }
+          deleteExcessSegments(segments, sizes, nowMillis, wallClockMillis, config);
+        });
+  }
+
+  /** {@code sizes} has the bytes of each segment that count toward the retention size. */
+  private void deleteExcessSegments(
+      List<Segment> segments,
+      long[] sizes,
+      long nowMillis,
+      long wallClockMillis,
+      TopicConfig config) {
+    long remainingBytes = Arrays.stream(sizes).sum();
     int excessCount = 0;
     for (Segment segment : segments.subList(0, segments.size() - 1)) {
-      remainingBytes -= segment.sizeBytes();
+      remainingBytes -= sizes[excessCount];
       if (!config.reachesRetentionSize(remainingBytes)
           && !config.isExpired(segment.ageMillis())
-          && segment.lastIndex() > peerBaseIndex) {
+          && (segment.lastIndex() > peerBaseIndex || !config.equals(peerQueryConfig))) {
         queryPeersIfOverdue(segments.get(excessCount + 1), nowMillis, wallClockMillis, config);
         break;
       }
       excessCount++;
     }
-    deleteSegments(segments, 1, excessCount);
+    int lastIndex = excessCount;
+    if (lastIndex > 0) {
+      context.confirmTopicConfig(
+          replica.getGroupId(),
+          config,
+          isConfirmed -> {
+            if (isConfirmed) {
+              deleteSegments(segments, 1, lastIndex);
+            }
+          });
+    }
   }
 
   /**
@@ -108,6 +155,7 @@ final class Retention {
                     + Math.max(
                         MIN_PEER_QUERY_INTERVAL_MILLIS,
                         config.retentionMillis() / PEER_QUERIES_PER_RETENTION_TIME);
+            peerQueryConfig = config;
             replica.requestPeerBaseIndexes(index -> peerBaseIndex = Math.max(peerBaseIndex, index));
           }
         });
@@ -161,10 +209,8 @@ final class Retention {
   }
 
   private void advanceFirstWriteOffset(long offset) {
-    if (offset > firstWriteOffset) {
-      firstWriteOffset = offset;
-      partition.getState().trimLeaderEpochs(offset);
-    }
+    firstWriteOffset = Math.max(firstWriteOffset, offset);
+    partition.getState().trimLeaderEpochs(getLogStartOffset());
   }
 
   /** A head that cannot be read postpones the work to the next retention check. */

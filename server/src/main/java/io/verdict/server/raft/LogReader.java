@@ -53,7 +53,14 @@ public interface LogReader {
    *
    * @param baseIndex the index before its first entry
    * @param endOffset the offset after its last record
+   * @param entryBytes {@code sizeBytes} without the snapshot at its head
    * @param ageMillis the time since its last entry, without the time for which the node was stopped
    */
-  record Segment(long baseIndex, long lastIndex, long endOffset, long sizeBytes, long ageMillis) {}
+  record Segment(
+      long baseIndex,
+      long lastIndex,
+      long endOffset,
+      long sizeBytes,
+      long entryBytes,
+      long ageMillis) {}
 }

@@ -235,6 +235,7 @@ final class StoredLog implements GroupLog {
               segment.getLastIndex(),
               segment.getEnd().nextOffset(),
               segment.getSizeBytes(),
+              segment.getEntryBytes(),
               clock.getTimeMillis() - segment.getLastAppendMillis()));
     }
     return result;

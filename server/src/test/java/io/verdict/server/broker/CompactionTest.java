@@ -12,6 +12,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Disk;
 import io.verdict.server.broker.CompactionFixture.Result;
 import io.verdict.server.broker.PartitionReader.TimestampOffset;
+import io.verdict.server.kafka.common.Leadership;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -81,6 +82,102 @@ class CompactionTest {
 
     cluster.runForMillis(35_000);
     assertRecordsAfterFailures(0, Map.of(3L, "b=2"));
+  }
+
+  @Test
+  void tombstoneRetentionExcludesThePauseOfItsPass() {
+    topic.configureTopic("delete.retention.ms", "60000");
+    topic.configureTopic("min.compaction.lag.ms", "30000");
+    topic.appendRecords("a=1", "a=");
+    topic.runCompaction();
+    cluster.nodes.forEach(node -> node.disk.limitUsableBytes(256 << 10));
+    cluster.runForMillis(120_000);
+    assertThat(topic.readRecords()).containsOnlyKeys(0L, 1L);
+
+    cluster.nodes.forEach(node -> node.disk.clearFaults());
+    cluster.runForMillis(55_000);
+    assertThat(topic.readRecords()).isEqualTo(Map.of(1L, "a="));
+    topic.runCompaction();
+    assertThat(topic.readRecords()).isEmpty();
+  }
+
+  @Test
+  void tombstoneRetentionExcludesTheCommitOfItsChunk() {
+    topic.configureTopic("delete.retention.ms", "60000");
+    topic.configureTopic("min.compaction.lag.ms", "30000");
+    topic.appendRecords("a=1", "a=");
+    topic.runCompaction();
+    long lastIndex = cluster.getLeader().getReplica().getLastIndex();
+    cluster.runUntil(() -> cluster.getLeader().getReplica().getLastIndex() > lastIndex);
+    cluster.nodes.forEach(node -> node.disk.stallFor(Duration.ofSeconds(121)));
+    cluster.runForMillis(120_000);
+
+    topic.deleteRecords(0);
+    cluster.runForMillis(55_000);
+
+    assertThat(topic.readRecords()).isEqualTo(Map.of(1L, "a="));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retention.ms", "min.compaction.lag.ms", "delete.retention.ms"})
+  void leaderWithoutCurrentMetadataRemovesNothing(String setting) {
+    topic.configureTopic("cleanup.policy", "compact,delete");
+    topic.appendRecords("a=");
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    topic.configureTopic(setting, "60000");
+    topic.appendRecords("b=1", "b=2");
+
+    cluster.metadataRecipients.remove(cluster.getLeaderNode());
+    topic.configureTopic(setting, "3600000");
+    cluster.runForMillis(120_000);
+
+    assertThat(topic.readRecords()).containsOnlyKeys(0L, 1L, 2L);
+  }
+
+  @Test
+  void compactedPartOfASegmentDoesNotCountTowardTheRetentionSize() {
+    topic.appendRecords("a=" + PADDING.repeat(5), "a=1");
+    Write open = topic.beginTransaction(producer, "b=1");
+    producer.pingForMillis(25_000);
+    assertThat(topic.getCompactedLog().getEndOffset()).isEqualTo(2);
+
+    topic.configureTopic("retention.bytes", "4000");
+    topic.configureTopic("cleanup.policy", "compact,delete");
+    cluster.shard.pushOutcome(open.transactionId(), true);
+    topic.runCompaction();
+
+    assertThat(topic.readRecords().values()).containsExactly("a=1", "b=1");
+  }
+
+  @Test
+  void deletedChunksDoNotCountTowardTheRetentionSize() {
+    topic.configureTopic("min.compaction.lag.ms", "60000");
+    topic.appendRecords("a=" + PADDING.repeat(5));
+    cluster.runForMillis(40_000);
+    topic.appendRecords("b=1");
+    cluster.runForMillis(30_000);
+    assertThat(topic.getCompactedLog().getEndOffset()).isEqualTo(1);
+
+    topic.configureTopic("cleanup.policy", "delete");
+    topic.deleteRecords(1);
+    topic.configureTopic("retention.bytes", "4000");
+    topic.runCompaction();
+
+    assertThat(topic.readRecords().values()).containsExactly("b=1");
+  }
+
+  @Test
+  void keepsTheLeaderEpochsOfCompactedOffsets() {
+    topic.appendRecords("a=1");
+    cluster.changeLeader(1);
+    topic.appendRecords("b=1");
+    topic.runCompaction();
+
+    assertThat(Leadership.findEpochOfOffset(cluster.getLeader(), 0)).isEqualTo(1);
+    // Release 0.2 stored such a state.
+    cluster.getLeader().getState().trimLeaderEpochs(2);
+    assertThat(Leadership.findEpochOfOffset(cluster.getLeader(), 0)).isEqualTo(Leadership.NO_EPOCH);
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.verdict.server.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.broker.PartitionReader.TimestampOffset;
 import io.verdict.testkit.simulator.DiskOperation;
 import io.verdict.testkit.simulator.SimulatedDisk;
@@ -100,6 +102,35 @@ class RetentionTest {
     assertThat(fixture.getLeader().getLogStartOffset()).isPositive();
     assertThat(committed).endsWith(fixture.readValues().toArray(String[]::new));
     assertThat(holder.sendAndWait(held).baseOffset()).isZero();
+  }
+
+  @Test
+  void replicaWithoutCurrentMetadataDeletesNothing() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.ms", "30000"));
+    List<String> expected = writeAlternatingOutcomes(fixture, 4);
+    BrokerProcess isolated = fixture.metadataRecipients.remove(1);
+    fixture.publishChanges(
+        new MetadataDelta.SetTopic(
+            new TopicMetadata(
+                BrokerFixture.TOPIC_ID, "orders", new int[] {BrokerFixture.GROUP_ID}, Map.of())));
+    fixture.runForMillis(60_000);
+
+    fixture.metadataRecipients.add(isolated);
+    fixture.changeLeader(1);
+
+    assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void segmentHeadsDoNotCountTowardTheRetentionSize() {
+    BrokerFixture fixture =
+        new BrokerFixture(1, "orders", Map.of("retention.bytes", "100000", "segment.ms", "1"));
+    for (int index = 0; index < 400; index++) {
+      new ScriptedProducer(fixture, 7 + index, 0).commitValues("value");
+      fixture.runForMillis(index < 300 ? 0 : 5_000);
+    }
+
+    assertThat(fixture.readValues()).hasSize(400);
   }
 
   @Test

@@ -45,7 +45,10 @@ public final class Leadership {
     return leader != null && leader.alive() ? new Hint(leader, partition.leaderEpoch()) : null;
   }
 
-  /** Returns the epoch in which {@code offset} was written, or else the current epoch. */
+  /**
+   * Returns the epoch in which {@code offset} was written: the current one from the log end on, and
+   * {@link #NO_EPOCH} if it is not stored.
+   */
   public static int findEpochOfOffset(Partition partition, long offset) {
     int low = 0;
     int high = partition.getLeaderEpoch();
@@ -57,6 +60,6 @@ public final class Leadership {
         low = middle + 1;
       }
     }
-    return low;
+    return low == 0 ? NO_EPOCH : low;
   }
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds offsets of committed records. With read_uncommitted, the latest offset is the log end:
  * Kafka Streams and Connect read up to it, so that they miss no committed record behind an open
- * transaction.
+ * transaction. A search by timestamp reaches the latest offset, because a client that finds nothing
+ * continues there.
  */
 final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
   private static final int FIRST_VERSION_WITH_EPOCH = 4;
@@ -134,9 +135,12 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
     } else if (timestamp < 0) {
       callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
     } else {
+      long endOffset =
+          isReadCommitted ? partition.getLastStableOffset() : partition.getLogEndOffset();
       partition
           .getReader()
-          .findOffsetByTimestamp(timestamp, found -> callback.accept(convertResult(found)));
+          .findOffsetByTimestamp(
+              timestamp, endOffset, found -> callback.accept(convertResult(found)));
     }
   }
 

@@ -64,8 +64,24 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
       callback.accept(createResult(query, Errors.NOT_LEADER_OR_FOLLOWER));
     } else {
       broker.runAfterTakeover(
-          groupId, () -> callback.accept(findEpochEnd(broker.getPartition(groupId), query)));
+          groupId, () -> findConfirmedEpochEnd(broker.getPartition(groupId), query, callback));
     }
+  }
+
+  /** A successor may have committed more of this epoch, so a deposed leader's end is too low. */
+  private static void findConfirmedEpochEnd(
+      @Nullable Partition partition,
+      OffsetForLeaderPartition query,
+      Consumer<EpochEndOffset> callback) {
+    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+    if (partition == null || error != Errors.NONE) {
+      callback.accept(createResult(query, error));
+      return;
+    }
+    partition
+        .getReplica()
+        .confirmLeadership(
+            isConfirmed -> callback.accept(findEpochEnd(isConfirmed ? partition : null, query)));
   }
 
   private static EpochEndOffset findEpochEnd(
@@ -75,10 +91,14 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
       return createResult(query, error);
     }
     if (query.leaderEpoch() > partition.getLeaderEpoch()) {
-      // The consumer has read from a later leader, so this one's log end proves nothing.
-      return createResult(query, Errors.UNKNOWN_LEADER_EPOCH);
+      // The position is from another log, such as a deleted topic's, so the consumer must reset it.
+      return createResult(query, Errors.NONE);
     }
-    EpochOffset end = partition.findEpochEnd(query.leaderEpoch());
+    // No leader has epoch 0, but release 0.2 gave it to valid positions in compacted records.
+    EpochOffset end =
+        query.leaderEpoch() == 0
+            ? new EpochOffset(0, partition.getLogEndOffset())
+            : partition.findEpochEnd(query.leaderEpoch());
     return createResult(query, Errors.NONE)
         .setLeaderEpoch(end.leaderEpoch())
         .setEndOffset(end.offset());
