@@ -1,16 +1,17 @@
 package io.verdict.cli;
 
-import io.verdict.client.ToolRequests;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
+import io.verdict.server.health.RecoveryProcedure;
+import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
+import io.verdict.server.health.RecoveryProcedure.Survivor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,8 +22,6 @@ import picocli.CommandLine.Option;
         "List the groups that have lost a majority of their disks, and restart them from the"
             + " surviving replicas. First start each affected node with an empty data directory.")
 final class RecoverCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -30,71 +29,44 @@ final class RecoverCommand implements Callable<Integer> {
   @Option(names = "--accept-data-loss", description = "Recover. Without it, nothing changes.")
   boolean acceptDataLoss;
 
-  /** A surviving replica of a group, which has lost its voters on {@code lostNodeIds}. */
-  record Survivor(int groupId, int nodeId, long lastIndex, List<Integer> lostNodeIds) {}
-
   record Report(
       boolean recovered,
       List<Survivor> survivors,
+      List<AffectedPartition> lostPartitions,
+      List<AffectedPartition> movedPartitions,
+      List<AffectedPartition> unknownPartitions,
       List<Integer> unreachableNodeIds,
       List<String> consequences) {}
 
+  private static final class ThreadWaiter implements RecoveryProcedure.Waiter {
+    @Override
+    public void waitUntilDone(CompletableFuture<?> future) {
+      future.handle((result, failure) -> true).join();
+    }
+
+    @Override
+    public void waitFor(Duration duration) {
+      Uninterruptibles.sleepUninterruptibly(duration);
+    }
+  }
+
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      NodeStatuses nodes = NodeStatuses.queryNodes(admin, admin.describeCluster());
-      List<Survivor> survivors = findSurvivors(admin, getDirectoryIds(nodes), false);
-      if (acceptDataLoss) {
-        recoverGroups(admin, getDirectoryIds(nodes));
-        if (survivors.stream().anyMatch(survivor -> survivor.groupId() == GroupIds.METADATA)) {
-          // Without a metadata leader, some brokers may have been unknown. This call waits for it.
-          admin.listTopics();
-          nodes = NodeStatuses.queryNodes(admin, admin.describeCluster());
-          survivors.addAll(findSurvivors(admin, getDirectoryIds(nodes), false));
-          recoverGroups(admin, getDirectoryIds(nodes));
-        }
-      }
+      RecoveryProcedure procedure = new RecoveryProcedure(admin, new ThreadWaiter());
+      RecoveryProcedure.Findings findings =
+          acceptDataLoss ? procedure.recoverCluster() : procedure.examineCluster();
       Report report =
           new Report(
-              acceptDataLoss && !survivors.isEmpty(),
-              survivors,
-              nodes.unreachableNodeIds(),
-              describeConsequences(survivors));
+              acceptDataLoss && findings.needsRecovery(),
+              findings.survivors(),
+              findings.lostPartitions(),
+              findings.movedPartitions(),
+              findings.unknownPartitions(),
+              findings.unreachableNodeIds(),
+              describeConsequences(findings.survivors()));
       output.printReport(report, () -> formatReport(report));
-      return survivors.isEmpty() || report.recovered() ? ExitCode.SUCCESS : ExitCode.ERROR;
-    }
-  }
-
-  private static Map<Integer, Long> getDirectoryIds(NodeStatuses nodes) {
-    Map<Integer, Long> directoryIds = new TreeMap<>();
-    nodes.statuses().forEach(node -> directoryIds.put(node.nodeId(), node.directoryId()));
-    return directoryIds;
-  }
-
-  private static List<Survivor> findSurvivors(
-      VerdictAdmin admin, Map<Integer, Long> directoryIds, boolean apply) {
-    List<Survivor> survivors = new ArrayList<>();
-    for (int nodeId : directoryIds.keySet()) {
-      for (GroupWithoutMajority group :
-          new ToolRequests(admin).recoverGroups(nodeId, directoryIds, apply)) {
-        survivors.add(
-            new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
-      }
-    }
-    return survivors;
-  }
-
-  /** Repeats the request, because its effect is in memory until a new leader commits it. */
-  private static void recoverGroups(VerdictAdmin admin, Map<Integer, Long> directoryIds)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!findSurvivors(admin, directoryIds, true).isEmpty()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "Some groups have no leader after %d s. Start every surviving node and repeat"
-                .formatted(TIMEOUT.toSeconds()));
-      }
-      Thread.sleep(RETRY_INTERVAL.toMillis());
+      return !findings.needsRecovery() || report.recovered() ? ExitCode.SUCCESS : ExitCode.ERROR;
     }
   }
 
@@ -107,8 +79,8 @@ final class RecoverCommand implements Callable<Integer> {
 
   private static String describeConsequence(int groupId) {
     if (groupId == GroupIds.METADATA) {
-      return "Metadata log: the latest topics, settings, users and ACLs may be lost. Restart every"
-          + " broker and client afterwards.";
+      return "Metadata log: the latest topics, settings, users and ACLs may be lost, so an earlier"
+          + " retention may apply again. Restart every broker and client afterwards.";
     }
     return GroupIds.isPartition(groupId)
         ? "Partitions: the latest records may be lost and their offsets reused, so a committed"
@@ -129,12 +101,24 @@ final class RecoverCommand implements Callable<Integer> {
                   survivor.nodeId(),
                   survivor.lastIndex()));
     }
+    addLines(
+        lines,
+        report.lostPartitions(),
+        "has no surviving replica. Its records are lost; it continues empty on brokers");
+    addLines(
+        lines,
+        report.movedPartitions(),
+        "was moved after the surviving metadata; it stays on brokers");
+    addLines(
+        lines,
+        report.unknownPartitions(),
+        "is the new name of a partition that the surviving metadata lacks; it stays on brokers");
     lines.addAll(report.consequences());
     if (!report.unreachableNodeIds().isEmpty()) {
       lines.add(
           "Nodes " + report.unreachableNodeIds() + " did not answer, and do not count as lost.");
     }
-    if (report.survivors().isEmpty()) {
+    if (report.survivors().isEmpty() && report.lostPartitions().isEmpty()) {
       lines.add("No group has lost a majority of its disks.");
     } else {
       lines.add(
@@ -143,5 +127,19 @@ final class RecoverCommand implements Callable<Integer> {
               : "Nothing changed; add --accept-data-loss to recover.");
     }
     return String.join("\n", lines);
+  }
+
+  private static void addLines(
+      List<String> lines, List<AffectedPartition> partitions, String predicate) {
+    for (AffectedPartition partition : partitions) {
+      lines.add(
+          "Partition %d of %s (group %d) %s %s."
+              .formatted(
+                  partition.partition(),
+                  partition.topic(),
+                  partition.groupId(),
+                  predicate,
+                  partition.nodeIds()));
+    }
   }
 }

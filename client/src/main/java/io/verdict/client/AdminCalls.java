@@ -8,12 +8,17 @@ import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
+import io.verdict.protocol.message.ControllerMessage.GetLoggedMetadata;
+import io.verdict.protocol.message.ControllerMessage.LoggedMetadata;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.HealthMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta;
+import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -179,12 +184,38 @@ final class AdminCalls {
       Call<List<NodeMessage.GroupWithoutMajority>> call,
       int nodeId,
       Map<Integer, Long> directoryIds,
+      @Nullable List<Integer> groupIds,
       boolean apply) {
     askNode(
         call,
         nodeId,
-        requestId -> new NodeMessage.RecoverGroups(requestId, directoryIds, apply),
+        requestId -> {
+          NodeMessage.RecoverGroups request =
+              new NodeMessage.RecoverGroups(requestId, directoryIds, apply);
+          return groupIds == null
+              ? request
+              : new NodeMessage.RecoverListedGroups(request, groupIds);
+        },
         response -> call.complete(((NodeMessage.RecoveryReport) response).groups()));
+  }
+
+  void listReplicas(Call<Optional<NodeMessage.ReplicaList>> call, int nodeId) {
+    askUpgradedNode(call, nodeId, NodeMessage.ListReplicas::new, NodeMessage.ReplicaList.class);
+  }
+
+  ClusterMetadata copyMetadata() {
+    return MetadataImage.createFromSnapshot(session.cluster.getMetadata().createSnapshot());
+  }
+
+  void getLoggedMetadata(Call<ClusterMetadata> call, int controllerId) {
+    askNode(
+        call,
+        controllerId,
+        GetLoggedMetadata::new,
+        response ->
+            call.complete(
+                MetadataImage.createFromSnapshot(
+                    MetadataDelta.CODEC.decode(((LoggedMetadata) response).snapshot()))));
   }
 
   void readMarkers(Call<AuditMessage.MarkerPage> call, int nodeId, int groupId, long firstIndex) {

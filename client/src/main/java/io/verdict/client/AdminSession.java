@@ -213,6 +213,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(page.requestId(), page.error(), message);
     } else if (message instanceof AuditMessage.DecisionStates states) {
       deliverResponse(states.requestId(), states.error(), message);
+    } else if (message instanceof ControllerMessage.LoggedMetadata metadata) {
+      deliverResponse(metadata.requestId(), metadata.error(), message);
+    } else if (message instanceof NodeMessage.ReplicaList list) {
+      deliverResponse(list.requestId(), list.error(), message);
     } else if (message instanceof NodeMessage.RecoveryReport report) {
       deliverResponse(report.requestId(), report.error(), message);
     } else if (message instanceof HealthMessage.GroupStates states) {

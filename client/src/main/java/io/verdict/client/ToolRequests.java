@@ -6,6 +6,7 @@ import io.verdict.protocol.message.ControllerMessage.AccessDescription;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of Verdict's own tools, such as {@code verdict audit}, {@code health} and {@code
@@ -40,12 +42,32 @@ public record ToolRequests(VerdictAdmin admin) {
    * of their disks. With {@code apply} they continue without them, which may lose committed data.
    *
    * @param directoryIds the directory id in the status of each running node
+   * @param groupIds the groups to examine; null for a node of an older release, which examines all
    */
-  public List<NodeMessage.GroupWithoutMajority> recoverGroups(
-      int nodeId, Map<Integer, Long> directoryIds, boolean apply) {
+  public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroups(
+      int nodeId,
+      Map<Integer, Long> directoryIds,
+      @Nullable List<Integer> groupIds,
+      boolean apply) {
     Map<Integer, Long> copy = new TreeMap<>(directoryIds);
-    return admin.awaitCall(
-        () -> admin.startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, apply)));
+    List<Integer> groupIdCopy = groupIds == null ? null : List.copyOf(groupIds);
+    return admin.startCall(
+        (calls, call) -> calls.recoverGroups(call, nodeId, copy, groupIdCopy, apply));
+  }
+
+  /** Lists one node's replicas. The result is empty for a node of an older release. */
+  public CompletableFuture<Optional<NodeMessage.ReplicaList>> listReplicas(int nodeId) {
+    return admin.startCall((calls, call) -> calls.listReplicas(call, nodeId));
+  }
+
+  /** Returns the metadata that a recovery from one controller's log would keep. */
+  public CompletableFuture<ClusterMetadata> getLoggedMetadata(int controllerId) {
+    return admin.startCall((calls, call) -> calls.getLoggedMetadata(call, controllerId));
+  }
+
+  /** Returns this client's metadata, which is outdated if the metadata log has no quorum. */
+  public CompletableFuture<ClusterMetadata> copyMetadata() {
+    return admin.startCall((calls, call) -> call.complete(calls.copyMetadata()));
   }
 
   /**

@@ -72,6 +72,43 @@ public sealed interface NodeMessage extends Message {
   record RecoverGroups(long requestId, Map<Integer, Long> directoryIds, boolean apply)
       implements NodeMessage {}
 
+  /**
+   * As {@link RecoverGroups}, for {@code groupIds} only. It needs wire version 3. The sender has
+   * compared the replicas, so the receiver's need not be voters.
+   */
+  @Tag(20)
+  record RecoverListedGroups(RecoverGroups request, List<Integer> groupIds)
+      implements NodeMessage {}
+
+  /** Asks the receiving node for its replicas. It needs wire version 3. */
+  @Tag(21)
+  record ListReplicas(long requestId) implements NodeMessage {}
+
+  /**
+   * Answers {@link ListReplicas}.
+   *
+   * @param metadataVersion the highest among the node's event loops
+   */
+  @Tag(22)
+  record ReplicaList(
+      long requestId, ErrorCode error, long metadataVersion, List<StoredReplica> replicas)
+      implements NodeMessage {}
+
+  /**
+   * One node's replica of a group.
+   *
+   * @param voter whether it is a voter of the latest membership in its log
+   * @param memberIds the nodes of that membership
+   */
+  record StoredReplica(
+      int groupId,
+      int nodeId,
+      long term,
+      long lastIndex,
+      long lastTerm,
+      boolean voter,
+      List<Integer> memberIds) {}
+
   /** Answers {@link RecoverGroups}. */
   @Tag(9)
   record RecoveryReport(long requestId, ErrorCode error, List<GroupWithoutMajority> groups)

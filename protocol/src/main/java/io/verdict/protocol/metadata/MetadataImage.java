@@ -57,6 +57,13 @@ public final class MetadataImage implements ClusterMetadata {
     return new Int2ObjectHashMap<>(8, 0.65f, false);
   }
 
+  /** Returns an image of version 0, for inspection. */
+  public static MetadataImage createFromSnapshot(MetadataDelta snapshot) {
+    MetadataImage image = new MetadataImage();
+    image.applySnapshot(0, snapshot);
+    return image;
+  }
+
   public Update applyDelta(long newVersion, MetadataDelta delta) {
     IntHashSet changed = new IntHashSet();
     IntHashSet rerouted = new IntHashSet();
@@ -112,17 +119,7 @@ public final class MetadataImage implements ClusterMetadata {
     for (TopicMetadata topic : topicsByName.values()) {
       changes.add(new SetTopic(topic));
       for (int groupId : topic.groupIds()) {
-        PartitionMetadata partition = requirePartition(groupId);
-        values.setReplicas(
-            groupId,
-            partition.replicaNodeIds(),
-            partition.targetNodeIds(),
-            partition.initialVoters());
-        values.setLeader(
-            groupId,
-            partition.leaderId(),
-            partition.leaderIncarnationId(),
-            partition.leaderEpoch());
+        values.copyPartition(requirePartition(groupId));
       }
     }
     changes.addAll(values.toChanges());

@@ -41,6 +41,20 @@ public final class PartitionChanges {
     appointments.leaderEpochs.addInt(leaderEpoch);
   }
 
+  /** Sets the placement and the leader that {@code partition} has. */
+  public void copyPartition(PartitionMetadata partition) {
+    setReplicas(
+        partition.groupId(),
+        partition.replicaNodeIds(),
+        partition.targetNodeIds(),
+        partition.initialVoters());
+    setLeader(
+        partition.groupId(),
+        partition.leaderId(),
+        partition.leaderIncarnationId(),
+        partition.leaderEpoch());
+  }
+
   /** Returns the merged changes, in a new list. */
   public List<Change> toChanges() {
     List<Change> changes = new ArrayList<>();

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -96,6 +97,8 @@ final class AdminValidator {
       return reassignPartition(reassign);
     } else if (operation instanceof AdminOperation.AccessOperation access) {
       return List.of(AccessValidator.createChange(metadata.getAccess(), access));
+    } else if (operation instanceof AdminOperation.RecreatePartitions recreate) {
+      return recreatePartitions(recreate.groupIds());
     } else if (operation instanceof DrainBroker drain) {
       return drainBroker(drain);
     } else if (operation instanceof UnregisterBroker unregister) {
@@ -221,6 +224,14 @@ final class AdminValidator {
     PartitionChanges changes = new PartitionChanges();
     ReassignmentPlanner.setTargets(changes, partition, targetNodeIds);
     return changes.toChanges();
+  }
+
+  private List<Change> recreatePartitions(List<Integer> groupIds) throws Rejection {
+    checkLimit(
+        "partitions ever created",
+        (long) metadata.getNextGroupId() + groupIds.size(),
+        Integer.MAX_VALUE);
+    return PartitionRecreation.createChanges(metadata, Set.copyOf(groupIds));
   }
 
   private List<Change> drainBroker(DrainBroker request) throws Rejection {

@@ -8,6 +8,7 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.Impairment;
@@ -66,6 +67,9 @@ final class MetadataLeader {
   /** The index of the entry in flight, or 0. */
   private long pendingIndex;
 
+  /** Null unless the log is being recovered. */
+  private @Nullable MetadataRecovery recovery;
+
   private @Nullable QueuedRequest pendingRequest;
   private long nextScanNanos;
   private boolean leaderScanDue;
@@ -96,6 +100,8 @@ final class MetadataLeader {
     reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator = new AdminValidator(image, loop.getRandom());
+    recovery =
+        state.isRecovering() ? new MetadataRecovery(loop, replica, image, liveness, timing) : null;
     requestLeaderScan();
   }
 
@@ -115,12 +121,25 @@ final class MetadataLeader {
           queued,
           ErrorCode.LIMIT_EXCEEDED,
           "The request exceeds " + MAX_OPERATION_BYTES + " bytes");
+    } else if (MetadataState.isRecoveryRequestId(request.requestId())) {
+      sendResponse(
+          queued,
+          ErrorCode.INVALID_REQUEST,
+          "The request id " + request.requestId() + " is reserved");
+    } else if (recovery != null) {
+      sendResponse(queued, ErrorCode.NO_QUORUM, recovery.describeWait());
     } else if (queue.size() >= MAX_QUEUED_REQUESTS) {
       sendResponse(
           queued, ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " admin requests are queued");
     } else {
       queue.put(request.requestId(), queued);
       scheduleProposal();
+    }
+  }
+
+  void onReplicaList(NodeIdentity broker, ReplicaList list) {
+    if (recovery != null) {
+      recovery.recordReplicas(broker, list);
     }
   }
 
@@ -193,6 +212,12 @@ final class MetadataLeader {
     if (leaderScanDue && canAppend()) {
       appendChanges(settingsPlanner.planChanges(), null);
     }
+    if (recovery != null) {
+      if (canAppend()) {
+        continueRecovery(recovery);
+      }
+      return;
+    }
     if (leaderScanDue && canAppend()) {
       List<Change> changes = listBrokerChanges();
       changes.addAll(listImpairmentChanges());
@@ -213,6 +238,17 @@ final class MetadataLeader {
       if (loop.getMonotonicNanos() <= queued.deadlineNanos) {
         performRequest(queued);
       }
+    }
+  }
+
+  private void continueRecovery(MetadataRecovery current) {
+    List<Change> corrections = current.planChanges();
+    if (!corrections.isEmpty()) {
+      LOG.info("Ending the recovery of the metadata log: every broker has listed its replicas");
+      List<Change> changes = listBrokerChanges();
+      changes.addAll(corrections);
+      appendEntry(new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()), changes);
+      recovery = null;
     }
   }
 
@@ -314,14 +350,18 @@ final class MetadataLeader {
     if (!changes.isEmpty()) {
       UUID requestId = queued == null ? null : queued.request.requestId();
       pendingRequest = queued;
-      pendingIndex =
-          replica.appendEntry(
-              MetadataRecord.CODEC.encode(
-                  new MetadataRecord.Entry(requestId, new MetadataDelta(changes))));
+      appendEntry(requestId, changes);
       if (queued != null) {
         conflicts.recordOperation(queued.request.operation(), pendingIndex, queued.order);
       }
     }
+  }
+
+  private void appendEntry(@Nullable UUID requestId, List<Change> changes) {
+    pendingIndex =
+        replica.appendEntry(
+            MetadataRecord.CODEC.encode(
+                new MetadataRecord.Entry(requestId, new MetadataDelta(changes))));
   }
 
   /** An answer that appends nothing could come from the stale state of a deposed leader. */

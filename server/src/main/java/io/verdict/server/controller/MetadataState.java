@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import com.google.common.collect.Iterables;
 import io.verdict.protocol.metadata.MetadataImage;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,10 +12,29 @@ final class MetadataState {
   /** An admin request is recognized as a retry until this many later ones have been performed. */
   private static final int RECENT_REQUEST_COUNT = 4_096;
 
+  /** The high half of the request id of an entry that starts a recovery: "RECOVERY" in ASCII. */
+  private static final long RECOVERY_ID_PREFIX = 0x5245434F56455259L;
+
   private final MetadataImage image = new MetadataImage();
   private final Set<UUID> recentRequestIds = new LinkedHashSet<>();
 
   private long lastRequestVersion;
+  private boolean recovering;
+
+  static UUID createRecoveryRequestId(long term) {
+    return new UUID(RECOVERY_ID_PREFIX, term);
+  }
+
+  static boolean isRecoveryRequestId(UUID requestId) {
+    return requestId.getMostSignificantBits() == RECOVERY_ID_PREFIX;
+  }
+
+  /**
+   * Returns whether the latest request started a {@link MetadataRecovery}. The next one ends it.
+   */
+  boolean isRecovering() {
+    return recovering;
+  }
 
   /** Returns a version after which no admin request has been performed. */
   long getLastRequestVersion() {
@@ -34,6 +54,7 @@ final class MetadataState {
     if (entry.requestId() != null) {
       recentRequestIds.add(entry.requestId());
       lastRequestVersion = index;
+      recovering = isRecoveryRequestId(entry.requestId());
     }
     if (recentRequestIds.size() > RECENT_REQUEST_COUNT) {
       recentRequestIds.remove(recentRequestIds.iterator().next());
@@ -55,5 +76,8 @@ final class MetadataState {
     lastRequestVersion = state.version();
     recentRequestIds.clear();
     recentRequestIds.addAll(state.recentRequestIds());
+    recovering =
+        !recentRequestIds.isEmpty()
+            && isRecoveryRequestId(Iterables.getLast(state.recentRequestIds()));
   }
 }

@@ -8,6 +8,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
+import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
@@ -28,6 +29,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -242,14 +244,20 @@ public final class RaftHost implements ReplicaHost {
     return !leaders.isEmpty();
   }
 
+  public List<StoredReplica> describeReplicas() {
+    return replicas.values().stream().map(RaftReplica::describeReplica).toList();
+  }
+
   /**
    * Returns the groups that have no majority without their lost voters. With {@code apply} they
    * continue without those voters, which may lose committed entries.
    *
    * @param directoryIds the current directory of each node. A replaced directory never answers
    *     again, so the lost voters cannot form a second group
+   * @param groupIds the groups to examine, or null for those in which this node votes
    */
-  public List<GroupWithoutMajority> recoverGroups(Map<Integer, Long> directoryIds, boolean apply) {
+  public List<GroupWithoutMajority> recoverGroups(
+      Map<Integer, Long> directoryIds, @Nullable Set<Integer> groupIds, boolean apply) {
     Predicate<Member> isLost =
         voter ->
             directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
@@ -257,7 +265,11 @@ public final class RaftHost implements ReplicaHost {
     for (RaftReplica replica : replicas.values()) {
       ReplicaLog log = replica.getReplicaLog();
       for (Membership membership : List.of(log.getMembership(), log.getCommittedMembership())) {
-        if (membership.voters().contains(replica.getMember())
+        boolean isSelected =
+            groupIds == null
+                ? membership.voters().contains(replica.getMember())
+                : groupIds.contains(replica.getGroupId());
+        if (isSelected
             && !isLost.test(replica.getMember())
             && !membership.hasMajority(isLost.negate())) {
           List<Integer> lostNodeIds =

@@ -8,6 +8,7 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.AppendResponse;
 import io.verdict.protocol.message.RaftMessage.Fence;
@@ -301,6 +302,19 @@ final class RaftReplica implements Replica, GroupLog.Owner {
             });
   }
 
+  StoredReplica describeReplica() {
+    ReplicaLog replicaLog = getReplicaLog();
+    Membership membership = replicaLog.getMembership();
+    return new StoredReplica(
+        groupId,
+        host.getNodeId(),
+        getTerm(),
+        replicaLog.getLastIndex(),
+        replicaLog.getLastTerm(),
+        membership.voters().contains(getMember()),
+        Arrays.stream(membership.getNodeIds()).distinct().boxed().toList());
+  }
+
   /** Removes voters without their consent. The survivors' best log then wins as usual. */
   void removeLostVoters(Predicate<Member> isLost) {
     if (!getReplicaLog().overrideMembership(isLost) || !(role instanceof Leader leader)) {
@@ -433,6 +447,14 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     InvariantViolation.check(
         serving, "Append on a replica that does not lead: groupId=%d", groupId);
     return ((Leader) role).appendEntry(LogEntry.Type.COMMAND, payload);
+  }
+
+  @Override
+  public void padLog(long lastIndex) {
+    while (serving && getLastIndex() < lastIndex) {
+      ((Leader) role).appendEntry(LogEntry.Type.NO_OP, new byte[0]);
+    }
+    host.scheduleFlush(this);
   }
 
   @Override

@@ -124,6 +124,11 @@ final class ReplicaLog {
       membership = membership.removeVoter(voter, true);
       overridingMembership = membership;
     }
+    // A learner with the best log must take part: the voters may lack entries that it has applied.
+    if (!lostVoters.isEmpty() && membership.findVoterIndex(host.getNodeId()) < 0) {
+      membership = membership.addVoter(replica.getMember());
+      overridingMembership = membership;
+    }
     return !lostVoters.isEmpty();
   }
 

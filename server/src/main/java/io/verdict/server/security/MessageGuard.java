@@ -33,6 +33,8 @@ import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.DescribeAccess;
 import io.verdict.protocol.message.ControllerMessage.GetDescription;
+import io.verdict.protocol.message.ControllerMessage.GetLoggedMetadata;
+import io.verdict.protocol.message.ControllerMessage.LoggedMetadata;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.ControllerMessage.Ping;
 import io.verdict.protocol.message.ControllerMessage.Poll;
@@ -75,8 +77,11 @@ import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
+import io.verdict.protocol.message.NodeMessage.ListReplicas;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
+import io.verdict.protocol.message.NodeMessage.RecoverListedGroups;
 import io.verdict.protocol.message.NodeMessage.RecoveryReport;
+import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.message.TunnelMessage.CloseTunnel;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
@@ -233,6 +238,18 @@ public final class MessageGuard {
         RecoverGroups.class,
         (principal, recover) -> authorizeOnCluster(principal, ALTER),
         (recover, error) -> new RecoveryReport(recover.requestId(), error, List.of()));
+    rules.put(
+        RecoverListedGroups.class,
+        (connection, message) ->
+            admitMessage(connection, ((RecoverListedGroups) message).request()));
+    addRule(
+        ListReplicas.class,
+        (principal, list) -> authorizeOnCluster(principal, ALTER),
+        (list, error) -> new ReplicaList(list.requestId(), error, 0, List.of()));
+    addRule(
+        GetLoggedMetadata.class,
+        (principal, get) -> authorizeOnCluster(principal, ALTER),
+        (get, error) -> new LoggedMetadata(get.requestId(), error, new byte[0]));
     addRule(
         TraceMessage.TakeTrace.class,
         (principal, take) -> authorizeOnCluster(principal, ALTER),

@@ -1,0 +1,111 @@
+package io.verdict.server.controller;
+
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
+import io.verdict.protocol.message.NodeMessage.StoredReplica;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
+import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.metadata.PartitionChanges;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.metadata.TopicMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.IntToLongFunction;
+
+/** Corrects recovered metadata by the replicas that the brokers hold. It deletes none of them. */
+public final class RecoveryPlanner {
+  /** Exceeds the group ids that only a broker outside the inventory, or only a client, has seen. */
+  static final int SKIPPED_GROUP_ID_COUNT = 100_000;
+
+  /** The same for a partition's leader epochs. */
+  static final int SKIPPED_EPOCH_COUNT = 10_000;
+
+  private final ClusterMetadata metadata;
+  private final ReplicaInventory inventory;
+  private final IntToLongFunction incarnationIds;
+  private final PartitionChanges partitions = new PartitionChanges();
+
+  RecoveryPlanner(
+      ClusterMetadata metadata, ReplicaInventory inventory, IntToLongFunction incarnationIds) {
+    this.metadata = metadata;
+    this.inventory = inventory;
+    this.incarnationIds = incarnationIds;
+  }
+
+  /** Returns the name of the topic that gets the partitions that {@code metadata} lacks. */
+  public static String getRecoveredTopicName(ClusterMetadata metadata) {
+    int number = 1;
+    while (metadata.getTopic("__recovered-" + number) != null) {
+      number++;
+    }
+    return "__recovered-" + number;
+  }
+
+  List<Change> planChanges(UUID recoveredTopicId) {
+    List<Change> changes = new ArrayList<>();
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      int groupId = partition.groupId();
+      if (inventory.hasMoved(partition)) {
+        placePartition(
+            groupId, getMemberIds(groupId), getMemberIds(groupId), partition.leaderEpoch());
+      } else {
+        placePartition(
+            groupId,
+            partition.replicaNodeIds(),
+            partition.targetNodeIds(),
+            partition.leaderEpoch());
+      }
+    }
+    int[] unknownIds = Ints.toArray(inventory.listUnknownPartitions(metadata));
+    if (unknownIds.length > 0) {
+      changes.add(
+          new SetTopic(
+              new TopicMetadata(
+                  recoveredTopicId,
+                  getRecoveredTopicName(metadata),
+                  unknownIds,
+                  Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED)))));
+      for (int groupId : unknownIds) {
+        placePartition(groupId, getMemberIds(groupId), getMemberIds(groupId), 0);
+      }
+    }
+    changes.addAll(partitions.toChanges());
+    int unusedGroupId =
+        inventory.getGroupIds().stream()
+            .mapToInt(groupId -> groupId + 1)
+            .reduce(metadata.getNextGroupId(), Math::max);
+    changes.add(new SetNextGroupId(IntMath.saturatedAdd(unusedGroupId, SKIPPED_GROUP_ID_COUNT)));
+    return changes;
+  }
+
+  /**
+   * Every survivor stays a replica, so one that is no target is deleted only as in a reassignment,
+   * after a leader has confirmed the targets. Without initial voters, no empty replica can vote.
+   */
+  private void placePartition(
+      int groupId, int[] replicaNodeIds, int[] targetNodeIds, int leaderEpoch) {
+    int[] survivorIds =
+        inventory.listSurvivors(groupId).stream().mapToInt(StoredReplica::nodeId).toArray();
+    partitions.setReplicas(
+        groupId, NodeIds.createUnion(replicaNodeIds, survivorIds), targetNodeIds, List.of());
+    int leaderId = survivorIds.length > 0 ? survivorIds[0] : targetNodeIds[0];
+    long maxTerm =
+        inventory.getReplicas(groupId).stream()
+            .mapToLong(StoredReplica::term)
+            .reduce(leaderEpoch, Math::max);
+    partitions.setLeader(
+        groupId,
+        leaderId,
+        incarnationIds.applyAsLong(leaderId),
+        Math.toIntExact(maxTerm + SKIPPED_EPOCH_COUNT));
+  }
+
+  private int[] getMemberIds(int groupId) {
+    return Ints.toArray(inventory.getMemberIds(groupId));
+  }
+}

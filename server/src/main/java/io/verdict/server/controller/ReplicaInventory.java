@@ -1,0 +1,90 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.message.NodeMessage.StoredReplica;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The replicas on the nodes' disks, which may be newer than recovered metadata. */
+public final class ReplicaInventory {
+  private static final Comparator<StoredReplica> LOG_ORDER =
+      Comparator.comparingLong(StoredReplica::lastTerm)
+          .thenComparingLong(StoredReplica::lastIndex)
+          .thenComparing(StoredReplica::voter);
+
+  private final Set<Integer> nodeIds = new TreeSet<>();
+  private final Map<Integer, List<StoredReplica>> replicasByGroupId = new TreeMap<>();
+
+  public void addNode(int nodeId, List<StoredReplica> replicas) {
+    nodeIds.add(nodeId);
+    for (StoredReplica replica : replicas) {
+      replicasByGroupId
+          .computeIfAbsent(replica.groupId(), unused -> new ArrayList<>())
+          .add(replica);
+    }
+  }
+
+  public boolean hasNode(int nodeId) {
+    return nodeIds.contains(nodeId);
+  }
+
+  /** Returns the groups that have a replica, in ascending order. */
+  public List<Integer> getGroupIds() {
+    return List.copyOf(replicasByGroupId.keySet());
+  }
+
+  public List<StoredReplica> getReplicas(int groupId) {
+    return replicasByGroupId.getOrDefault(groupId, List.of());
+  }
+
+  /** Returns the replicas that have entries or vote, the most up-to-date first. */
+  public List<StoredReplica> listSurvivors(int groupId) {
+    return getReplicas(groupId).stream()
+        .filter(replica -> replica.lastIndex() > 0 || replica.voter())
+        .sorted(LOG_ORDER.reversed())
+        .toList();
+  }
+
+  /**
+   * Returns the replicas from which a group may continue: the voters with the most up-to-date log,
+   * or else one learner. A replica that lags may not know the current voters.
+   */
+  public List<StoredReplica> listBestSurvivors(int groupId) {
+    List<StoredReplica> survivors = listSurvivors(groupId);
+    return survivors.stream()
+        .takeWhile(
+            replica ->
+                replica.equals(survivors.get(0))
+                    || (replica.voter() && LOG_ORDER.compare(replica, survivors.get(0)) == 0))
+        .toList();
+  }
+
+  /** Returns the members that a group's most up-to-date replica knows, or none. */
+  public List<Integer> getMemberIds(int groupId) {
+    return listSurvivors(groupId).stream()
+        .findFirst()
+        .map(StoredReplica::memberIds)
+        .orElse(List.of());
+  }
+
+  /** Returns whether a partition has a member that its placement does not name. */
+  public boolean hasMoved(PartitionMetadata partition) {
+    return !getMemberIds(partition.groupId()).stream()
+        .allMatch(nodeId -> NodeIds.contains(partition.replicaNodeIds(), nodeId));
+  }
+
+  /** Returns the partitions that were created after {@code metadata}, and not deleted again. */
+  public List<Integer> listUnknownPartitions(ClusterMetadata metadata) {
+    return getGroupIds().stream()
+        .filter(groupId -> groupId >= metadata.getNextGroupId())
+        .filter(
+            groupId -> getReplicas(groupId).stream().anyMatch(replica -> replica.lastIndex() > 0))
+        .toList();
+  }
+}

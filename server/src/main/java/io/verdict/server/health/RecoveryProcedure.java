@@ -1,0 +1,269 @@
+package io.verdict.server.health;
+
+import com.google.common.collect.Lists;
+import io.verdict.client.ToolRequests;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
+import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import io.verdict.protocol.message.NodeMessage.ReplicaList;
+import io.verdict.protocol.message.NodeMessage.StoredReplica;
+import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.server.controller.ReplicaInventory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** The steps of {@code verdict recover}. They block, and run once per instance. */
+public final class RecoveryProcedure {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+  /** This many group ids fit into one admin request. */
+  private static final int RECREATION_BATCH_SIZE = 1_000;
+
+  /** Blocks the caller, in real or in simulated time. */
+  public interface Waiter {
+    /** Returns once {@code future} is done. */
+    void waitUntilDone(CompletableFuture<?> future);
+
+    void waitFor(Duration duration);
+  }
+
+  /** A surviving replica of a group, which has lost its voters on {@code lostNodeIds}. */
+  public record Survivor(int groupId, int nodeId, long lastIndex, List<Integer> lostNodeIds) {}
+
+  /** A partition, and the brokers on which it continues. */
+  public record AffectedPartition(
+      int groupId, String topic, int partition, List<Integer> nodeIds) {}
+
+  /**
+   * What a recovery affects.
+   *
+   * @param lostPartitions those without a surviving replica, which are created again, empty
+   * @param movedPartitions those whose reassignment the surviving metadata lacks
+   * @param unknownPartitions those that the surviving metadata lacks, under their new names
+   */
+  public record Findings(
+      List<Survivor> survivors,
+      List<AffectedPartition> lostPartitions,
+      List<AffectedPartition> movedPartitions,
+      List<AffectedPartition> unknownPartitions,
+      List<Integer> unreachableNodeIds) {
+    public boolean needsRecovery() {
+      return !survivors.isEmpty() || !lostPartitions.isEmpty();
+    }
+  }
+
+  private final VerdictAdmin admin;
+  private final ToolRequests requests;
+  private final Waiter waiter;
+
+  /** The current directory of each node that has answered. */
+  private final Map<Integer, Long> directoryIds = new TreeMap<>();
+
+  private final Set<Integer> unreachableNodeIds = new TreeSet<>();
+
+  public RecoveryProcedure(VerdictAdmin admin, Waiter waiter) {
+    this.admin = admin;
+    this.waiter = waiter;
+    requests = new ToolRequests(admin);
+  }
+
+  /** Changes nothing. */
+  public Findings examineCluster() {
+    queryDirectories();
+
+    ReplicaInventory inventory = collectInventory();
+    List<Survivor> survivors = findSurvivors(inventory);
+    boolean isMetadataLost = includesMetadata(survivors);
+    List<StoredReplica> metadataLogs = inventory.listSurvivors(GroupIds.METADATA);
+    // A restarted survivor publishes only its last checkpoint, but a recovery keeps its whole log.
+    ClusterMetadata metadata =
+        awaitResult(
+            isMetadataLost && !metadataLogs.isEmpty()
+                ? requests.getLoggedMetadata(metadataLogs.get(0).nodeId())
+                : requests.copyMetadata());
+    PartitionFindings partitions = new PartitionFindings(metadata, inventory);
+    return new Findings(
+        survivors,
+        partitions.listLostPartitions(),
+        isMetadataLost ? partitions.listMovedPartitions() : List.of(),
+        isMetadataLost ? partitions.listUnknownPartitions() : List.of(),
+        List.copyOf(unreachableNodeIds));
+  }
+
+  /** Recovers what {@link #examineCluster} lists, and the groups on brokers that it cannot know. */
+  public Findings recoverCluster() throws IOException {
+    Findings findings = examineCluster();
+    List<Survivor> survivors = new ArrayList<>(findings.survivors());
+    if (includesMetadata(survivors) || !findings.lostPartitions().isEmpty()) {
+      requireUpgradedNodes();
+    }
+    recoverGroups(survivors);
+    if (includesMetadata(survivors)) {
+      // No request is performed until the metadata agrees with the brokers' disks.
+      recreatePartitions(List.of());
+      queryDirectories();
+      List<Survivor> laterSurvivors = findSurvivors(collectInventory());
+      recoverGroups(laterSurvivors);
+      survivors.addAll(laterSurvivors);
+    }
+    List<AffectedPartition> lostPartitions = confirmLosses(findings.lostPartitions());
+    Lists.partition(lostPartitions, RECREATION_BATCH_SIZE).forEach(this::recreatePartitions);
+    return new Findings(
+        survivors,
+        lostPartitions,
+        findings.movedPartitions(),
+        findings.unknownPartitions(),
+        List.copyOf(unreachableNodeIds));
+  }
+
+  private static boolean includesMetadata(List<Survivor> survivors) {
+    return survivors.stream().anyMatch(survivor -> survivor.groupId() == GroupIds.METADATA);
+  }
+
+  private void queryDirectories() {
+    Map<Integer, CompletableFuture<NodeStatus>> responses = new TreeMap<>();
+    for (int nodeId : awaitResult(admin.describeClusterAsync()).getNodeIds()) {
+      responses.put(nodeId, requests.getNodeStatusAsync(nodeId));
+    }
+    directoryIds.clear();
+    unreachableNodeIds.clear();
+    responses.forEach(
+        (nodeId, response) -> {
+          waiter.waitUntilDone(response);
+          if (response.isCompletedExceptionally()) {
+            unreachableNodeIds.add(nodeId);
+          } else {
+            directoryIds.put(nodeId, response.join().directoryId());
+          }
+        });
+  }
+
+  /** Nodes of older releases are absent from the result. */
+  private ReplicaInventory collectInventory() {
+    Map<Integer, CompletableFuture<Optional<ReplicaList>>> responses = new TreeMap<>();
+    directoryIds.keySet().forEach(nodeId -> responses.put(nodeId, requests.listReplicas(nodeId)));
+    ReplicaInventory inventory = new ReplicaInventory();
+    responses.forEach(
+        (nodeId, response) ->
+            awaitResult(response).ifPresent(list -> inventory.addNode(nodeId, list.replicas())));
+    return inventory;
+  }
+
+  private void requireUpgradedNodes() throws IOException {
+    ReplicaInventory inventory = collectInventory();
+    List<Integer> olderIds =
+        directoryIds.keySet().stream().filter(nodeId -> !inventory.hasNode(nodeId)).toList();
+    if (!olderIds.isEmpty()) {
+      throw new IOException(
+          "Nodes %s cannot list their replicas. Upgrade them to this release and repeat"
+              .formatted(olderIds));
+    }
+  }
+
+  /** Returns all survivors of the groups whose most up-to-date survivor has no majority. */
+  private List<Survivor> findSurvivors(ReplicaInventory inventory) {
+    List<Integer> groupIds =
+        listGroupIds(
+            askReplicas(inventory, inventory.getGroupIds(), inventory::listBestSurvivors, false));
+    return askReplicas(inventory, groupIds, inventory::listSurvivors, false);
+  }
+
+  private static List<Integer> listGroupIds(List<Survivor> survivors) {
+    return survivors.stream().map(Survivor::groupId).distinct().toList();
+  }
+
+  /** Returns those of the selected replicas that have no majority without their lost voters. */
+  private List<Survivor> askReplicas(
+      ReplicaInventory inventory,
+      List<Integer> groupIds,
+      IntFunction<List<StoredReplica>> selectReplicas,
+      boolean apply) {
+    Map<Integer, List<Integer>> groupIdsByNodeId =
+        groupIds.stream()
+            .flatMap(groupId -> selectReplicas.apply(groupId).stream())
+            .collect(
+                Collectors.groupingBy(
+                    StoredReplica::nodeId,
+                    Collectors.mapping(StoredReplica::groupId, Collectors.toList())));
+    List<Survivor> survivors = new ArrayList<>();
+    for (int nodeId : directoryIds.keySet()) {
+      List<Integer> selectedIds =
+          inventory.hasNode(nodeId) ? groupIdsByNodeId.getOrDefault(nodeId, List.of()) : null;
+      for (GroupWithoutMajority group :
+          awaitResult(requests.recoverGroups(nodeId, directoryIds, selectedIds, apply))) {
+        survivors.add(
+            new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
+      }
+    }
+    return survivors;
+  }
+
+  /** Repeats the request, because its effect is in memory until a new leader commits it. */
+  private void recoverGroups(List<Survivor> survivors) throws IOException {
+    List<Integer> groupIds = listGroupIds(survivors);
+    for (int attemptCount = 0; !groupIds.isEmpty(); attemptCount++) {
+      waitForAttempt(attemptCount, "Some groups have no leader");
+      ReplicaInventory inventory = collectInventory();
+      groupIds = listGroupIds(askReplicas(inventory, groupIds, inventory::listBestSurvivors, true));
+    }
+  }
+
+  /** Returns those of {@code candidates} for which every placed broker holds an empty learner. */
+  private List<AffectedPartition> confirmLosses(List<AffectedPartition> candidates)
+      throws IOException {
+    Set<Integer> groupIds =
+        candidates.stream().map(AffectedPartition::groupId).collect(Collectors.toSet());
+    for (int attemptCount = 0; ; attemptCount++) {
+      waitForAttempt(attemptCount, "Some brokers do not follow the metadata");
+      PartitionFindings partitions =
+          new PartitionFindings(awaitResult(requests.copyMetadata()), collectInventory());
+      List<AffectedPartition> lost =
+          partitions.listLostPartitions().stream()
+              .filter(partition -> groupIds.contains(partition.groupId()))
+              .toList();
+      if (lost.stream().allMatch(partition -> partitions.isOnAllBrokers(partition.groupId()))) {
+        return lost;
+      }
+    }
+  }
+
+  private void recreatePartitions(List<AffectedPartition> partitions) {
+    awaitResult(
+        admin.performOperationAsync(
+            new RecreatePartitions(partitions.stream().map(AffectedPartition::groupId).toList())));
+  }
+
+  private void waitForAttempt(int attemptCount, String problem) throws IOException {
+    if (attemptCount > TIMEOUT.dividedBy(RETRY_INTERVAL)) {
+      throw new IOException(
+          "%s after %d s. Start every surviving node and repeat"
+              .formatted(problem, TIMEOUT.toSeconds()));
+    }
+    if (attemptCount > 0) {
+      waiter.waitFor(RETRY_INTERVAL);
+    }
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    waiter.waitUntilDone(future);
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+}

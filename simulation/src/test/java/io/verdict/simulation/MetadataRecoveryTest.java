@@ -1,0 +1,328 @@
+package io.verdict.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
+import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.health.RecoveryProcedure;
+import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
+import io.verdict.server.health.RecoveryProcedure.Findings;
+import io.verdict.server.node.NodeLoop;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
+class MetadataRecoveryTest {
+  private static final int RECORD_COUNT = 5;
+
+  private Scenario scenario = Scenario.startCluster(3, 6, 1);
+  private int clientCount;
+
+  /** The survivor must still know the brokers after its restart, so that the dry run asks them. */
+  @BeforeEach
+  void waitForCheckpoint() {
+    scenario.runFor(Duration.ofSeconds(40));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPartitionThatMovedInTheLostInterval(boolean restartsBrokersFirst) throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    int[] targetIds = movePartitionInLostInterval("moved", groupId);
+    loseControllerMajority();
+    if (restartsBrokersFirst) {
+      restartNodes(scenario.cluster.brokers);
+    }
+
+    assertThat(createProcedure().examineCluster().movedPartitions())
+        .extracting(AffectedPartition::groupId)
+        .containsExactly(groupId);
+    recoverCluster();
+
+    assertThat(getPlacement(groupId).replicaNodeIds()).containsExactlyInAnyOrder(targetIds);
+    assertThat(getLeader(groupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void waitsForTheBrokersAcrossARestartOfTheControllers() throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    int[] targetIds = movePartitionInLostInterval("moved", groupId);
+    loseControllerMajority();
+    Arrays.stream(targetIds)
+        .mapToObj(scenario.cluster.nodes::get)
+        .forEach(SimulatedNode::killProcess);
+
+    assertThatThrownBy(() -> createProcedure().recoverCluster())
+        .hasMessageContaining("waits for brokers " + Arrays.toString(targetIds));
+    // After a checkpoint, the recovery is in the snapshots.
+    scenario.runFor(Duration.ofSeconds(40));
+    restartNodes(scenario.cluster.controllers);
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(getLeader(groupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void keepsLostTopicApartFromNewTopics() throws IOException {
+    getSurvivor().killProcess();
+    int lostGroupId = createTopicWithRecords("refunds", 3);
+    loseControllerMajority();
+
+    assertThat(recoverCluster().unknownPartitions())
+        .extracting(AffectedPartition::groupId)
+        .containsExactly(lostGroupId);
+
+    assertThat(getLeader(createTopic("charges", 3)).getLogEndOffset()).isZero();
+    assertThat(getGroupId("__recovered-1")).isEqualTo(lostGroupId);
+    assertThat(getLeader(lostGroupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void appointsSingleReplicaAboveItsTerm() throws IOException {
+    int groupId = createTopicWithRecords("single", 1);
+    SimulatedNode broker = requireNonNull(scenario.cluster.findLeader(groupId));
+    getSurvivor().killProcess();
+    for (int count = 0; count < 4; count++) {
+      restartNodes(List.of(broker));
+    }
+    loseControllerMajority();
+
+    recoverCluster();
+
+    commitRecords("single");
+  }
+
+  @Test
+  void runningBrokersReplaceTheirLostMetadata() throws IOException {
+    getSurvivor().killProcess();
+    for (int count = 0; count < 30; count++) {
+      createTopic("lost" + count, 1);
+    }
+    loseControllerMajority();
+
+    createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    for (SimulatedNode broker : scenario.cluster.brokers) {
+      for (NodeLoop loop : broker.getLoops()) {
+        assertThat(loop.context().cluster().getMetadata().getTopic("lost0")).isNull();
+      }
+    }
+  }
+
+  @Test
+  void recreatesOnlyPartitionsWithoutSurvivor() throws IOException {
+    waitFor(openAdmin().performOperationAsync(new CreateTopic("wide", 2, 3, Map.of())));
+    commitRecords("wide");
+    int[] groupIds = requireNonNull(getMetadata().getTopic("wide")).groupIds();
+    int[] lostNodeIds = getPlacement(groupIds[1]).replicaNodeIds();
+    assertThat(getPlacement(groupIds[0]).replicaNodeIds()).doesNotContain(lostNodeIds);
+    Arrays.stream(lostNodeIds)
+        .mapToObj(scenario.cluster.nodes::get)
+        .forEach(SimulatedNode::eraseDisk);
+    Arrays.stream(lostNodeIds)
+        .skip(1)
+        .mapToObj(scenario.cluster.nodes::get)
+        .forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(createProcedure().recoverCluster().needsRecovery()).isFalse();
+    startNodes();
+
+    assertThat(createProcedure().recoverCluster().lostPartitions())
+        .extracting(AffectedPartition::groupId)
+        .contains(groupIds[1])
+        .doesNotContain(groupIds[0]);
+
+    scenario.waitUntilReplicated();
+    assertThat(getLeader(groupIds[0]).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+    assertThat(
+            getLeader(requireNonNull(getMetadata().getTopic("wide")).groupIds()[1])
+                .getLogEndOffset())
+        .isZero();
+  }
+
+  @Test
+  void ignoresSurvivorThatMissedTheReplacementOfItsVoters() throws IOException {
+    scenario = Scenario.startCluster(5, 3, 1);
+    String laggingHost = scenario.cluster.controllers.get(4).getHost();
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            target.equals(laggingHost) && message instanceof RaftMessage.Append
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    scenario.cluster.controllers.get(4).killProcess();
+    for (SimulatedNode controller : scenario.cluster.controllers.subList(0, 4)) {
+      controller.eraseDisk();
+      controller.startProcess();
+      scenario.runFor(Duration.ofSeconds(10));
+    }
+    startNodes();
+
+    assertThat(createProcedure().recoverCluster().survivors()).isEmpty();
+  }
+
+  @Test
+  void continuesFromLearnerIfNoVoterSurvives() throws IOException {
+    int groupId = createTopicWithRecords("single", 1);
+    SimulatedNode voter = requireNonNull(scenario.cluster.findLeader(groupId));
+    SimulatedNode learner =
+        scenario.cluster.brokers.stream()
+            .filter(broker -> !broker.equals(voter))
+            .findFirst()
+            .orElseThrow();
+    // The leader never learns that the learner has caught up, so it does not promote it.
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof RaftMessage.AppendResponse response
+                    && response.groupId() == groupId
+                    && response.matchIndex() > 0
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    waitFor(
+        openAdmin()
+            .performOperationAsync(
+                new ReassignPartition(
+                    "single", 0, new int[] {voter.getNodeId(), learner.getNodeId()})));
+    scenario.runFor(Duration.ofSeconds(3));
+    voter.eraseDisk();
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+    startNodes();
+
+    assertThat(recoverCluster().lostPartitions()).isEmpty();
+
+    assertThat(getLeader(groupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  private int[] movePartitionInLostInterval(String topic, int groupId) {
+    List<SimulatedNode> sources = scenario.cluster.getHosts(groupId);
+    int[] targetIds =
+        scenario.cluster.brokers.stream()
+            .filter(broker -> !sources.contains(broker))
+            .mapToInt(SimulatedNode::getNodeId)
+            .toArray();
+    getSurvivor().killProcess();
+    waitFor(openAdmin().performOperationAsync(new ReassignPartition(topic, 0, targetIds)));
+    scenario.waitUntil(
+        Duration.ofSeconds(30),
+        () -> sources.stream().allMatch(source -> source.findReplica(groupId) == null));
+    scenario.runFor(Duration.ofSeconds(2));
+    return targetIds;
+  }
+
+  private SimulatedNode getSurvivor() {
+    return scenario.cluster.controllers.get(2);
+  }
+
+  private void loseControllerMajority() {
+    scenario.cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
+    startNodes();
+  }
+
+  private void startNodes() {
+    scenario.simulation.monitor.resetHistory();
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(10));
+  }
+
+  private Findings recoverCluster() throws IOException {
+    Findings findings = createProcedure().recoverCluster();
+    restartNodes(scenario.cluster.brokers);
+    return findings;
+  }
+
+  private int createTopic(String name, int replicationFactor) {
+    waitFor(
+        openAdmin().performOperationAsync(new CreateTopic(name, 1, replicationFactor, Map.of())));
+    scenario.runFor(Duration.ofMillis(500));
+    return getGroupId(name);
+  }
+
+  private int createTopicWithRecords(String name, int replicationFactor) {
+    int groupId = createTopic(name, replicationFactor);
+    commitRecords(name);
+    return groupId;
+  }
+
+  private void commitRecords(String topic) {
+    VerdictProducer<String, String> producer =
+        waitFor(
+            VerdictProducer.openAsync(
+                scenario.cluster.createClientConfig(),
+                new StringSerializer(),
+                new StringSerializer(),
+                startClientLoop()));
+    Transaction transaction = producer.beginTransaction();
+    for (int count = 0; count < RECORD_COUNT; count++) {
+      producer.sendRecord(transaction, new ProducerRecord<>(topic, 0, "key", "order"));
+    }
+    assertThat(waitFor(producer.commitTransactionAsync(transaction))).isInstanceOf(Committed.class);
+    waitFor(producer.closeAsync());
+    scenario.runFor(Duration.ofSeconds(1));
+  }
+
+  private ClusterMetadata getMetadata() {
+    return scenario.cluster.controllers.get(0).getLoops().get(0).context().cluster().getMetadata();
+  }
+
+  private int getGroupId(String topic) {
+    return requireNonNull(getMetadata().getTopic(topic)).groupIds()[0];
+  }
+
+  private PartitionMetadata getPlacement(int groupId) {
+    return requireNonNull(getMetadata().getPartition(groupId));
+  }
+
+  private Partition getLeader(int groupId) {
+    Partition partition =
+        requireNonNull(
+            scenario.cluster.nodes.get(getPlacement(groupId).leaderId()).findPartition(groupId));
+    assertThat(partition.isLeader()).isTrue();
+    return partition;
+  }
+
+  private RecoveryProcedure createProcedure() {
+    return new RecoveryProcedure(openAdmin(), new SimulatedWaiter(scenario));
+  }
+
+  private VerdictAdmin openAdmin() {
+    return VerdictAdmin.open(scenario.cluster.createClientConfig(), startClientLoop());
+  }
+
+  private EventLoop startClientLoop() {
+    return scenario.context.simulator.startProcess("operator" + clientCount++, 1).getLoops().get(0);
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    scenario.waitUntil(Duration.ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}
