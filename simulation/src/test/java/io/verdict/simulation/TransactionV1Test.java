@@ -12,12 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +81,60 @@ class TransactionV1Test {
     writeRecord();
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
     scenario.waitUntil(ofSeconds(5), () -> getPartition().getLastStableOffset() == 2);
+  }
+
+  @Test
+  void repeatedCommitDoesNotCountAsATransaction() {
+    commitWithDelayedBatch();
+    scenario.runFor(DELAY);
+    client.connections.closeConnections();
+
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+
+    var latest =
+        scenario
+            .simulation
+            .workload
+            .resolvers
+            .get(0)
+            .admin
+            .findLatestTransactionAsync(TRANSACTIONAL_ID);
+    scenario.waitUntil(ofSeconds(10), latest::isDone);
+    assertThat(latest.join().orElseThrow().transactionId().sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void delayedCommitWithoutItsOffsetsLeavesALaterTransactionOpen() {
+    assertThat(callCoordinator(epoch.createAddOffsets(GROUP_ID))).isEqualTo(Errors.NONE);
+    client.delayNextRequest(ApiKeys.END_TXN, DELAY);
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+
+    writeRecord();
+    scenario.runFor(DELAY);
+
+    assertThat(getPartition().getLastStableOffset()).isZero();
+  }
+
+  @Test
+  void newInstanceFencesOneThatAbortsBetweenItsAttempts() {
+    SimulatedNode broker = getLeader();
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(TRANSACTIONAL_ID)
+            .setTransactionTimeoutMs(600_000);
+    assertThat(client.callNode(broker, request)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    for (int abortCount = 0; abortCount < 3; abortCount++) {
+      var bump =
+          request.duplicate().setProducerId(epoch.producerId()).setProducerEpoch(epoch.epoch());
+      var response =
+          (InitProducerIdResponse)
+              client.callCoordinator(CoordinatorType.TRANSACTION, TRANSACTIONAL_ID, bump);
+      assertThat(response.error()).isEqualTo(Errors.NONE);
+      epoch = new ProtocolV1Epoch(TRANSACTIONAL_ID, response.data());
+    }
+
+    assertThat(client.callNode(broker, request)).isEqualTo(Errors.NONE);
+    assertThat(commitTransaction()).isEqualTo(Errors.PRODUCER_FENCED);
   }
 
   @Test

@@ -274,7 +274,10 @@ public sealed interface CoordinatorMessage extends Message {
   record ProducerDescriptions(long requestId, ErrorCode error, List<ProducerDescription> producers)
       implements CoordinatorMessage {}
 
-  /** A broker asks whether a transaction is still undecided. */
+  /**
+   * A broker asks whether a transaction is still undecided, before it writes its consumer offsets.
+   * The shard also registers that write, as for {@link RegisterTransaction}.
+   */
   @Tag(23)
   record VerifyTransaction(long requestId, TransactionId transactionId)
       implements CoordinatorMessage, NodeOnly {}
@@ -320,10 +323,52 @@ public sealed interface CoordinatorMessage extends Message {
   record CommitEvenIfEmpty(TransactionId transactionId) implements CoordinatorMessage, NodeOnly {}
 
   /**
+   * What the producer of a Kafka transaction is about to do. Its commit request states none of it.
+   *
+   * @param hasWrites whether it writes records or consumer offsets
+   * @param groupIds the partitions of those records
+   * @param timeoutMillis the transaction's timeout, or 0 if it is unknown
+   */
+  record TransactionRegistration(
+      TransactionId transactionId, boolean hasWrites, int[] groupIds, int timeoutMillis) {}
+
+  /**
+   * A broker has a shard log {@code registration}, and confirm that its transaction is undecided.
+   * Needs wire version 3.
+   */
+  @Tag(100)
+  record RegisterTransaction(long requestId, TransactionRegistration registration)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Answers {@link RegisterTransaction}, linearizably.
+   *
+   * @param error NONE if the transaction is undecided, WRITE_REJECTED if it is aborted, CONFLICT if
+   *     it is committed
+   */
+  @Tag(101)
+  record RegistrationResult(long requestId, ErrorCode error)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** A broker asks whether a Kafka transaction is certainly unused. Needs wire version 3. */
+  @Tag(102)
+  record GetTransactionUsage(long requestId, TransactionId transactionId)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Answers {@link GetTransactionUsage}, linearizably.
+   *
+   * @param isUnused whether the log proves that the transaction is neither decided nor registered
+   */
+  @Tag(103)
+  record TransactionUsage(long requestId, ErrorCode error, boolean isUnused)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
    * The latest epoch of a transactional id.
    *
    * @param latestTransaction the epoch's last transaction on its home shard that is decided, or
-   *     about which a partition has inquired. Its sequence is -1 if there is none
+   *     that is known to have a write. Its sequence is -1 if there is none
    * @param decision null if that transaction is open, or if there is none
    */
   record ProducerDescription(

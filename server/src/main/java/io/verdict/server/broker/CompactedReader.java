@@ -72,8 +72,9 @@ final class CompactedReader {
    * Answers a retried batch whose original write is deleted, from the digests in the chunks.
    *
    * @param lastBaseOffset the offset of the producer's last batch
+   * @param onNoDigest answers instead if no chunk has the batch's digest
    */
-  void answerDuplicate(WriteRequest request, long lastBaseOffset) {
+  void answerDuplicate(WriteRequest request, long lastBaseOffset, Runnable onNoDigest) {
     if (isSearching) {
       request.refuse(ErrorCode.OVERLOADED);
       return;
@@ -84,7 +85,11 @@ final class CompactedReader {
         Math.min(lastBaseOffset, partition.getState().compactedLog.getEndOffset() - 1),
         (error, baseOffset) -> {
           isSearching = false;
-          request.callback().onComplete(error, baseOffset);
+          if (error == ErrorCode.OUT_OF_ORDER_WRITE) {
+            onNoDigest.run();
+          } else {
+            request.callback().onComplete(error, baseOffset);
+          }
         });
   }
 

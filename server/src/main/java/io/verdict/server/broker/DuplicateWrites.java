@@ -36,18 +36,42 @@ final class DuplicateWrites {
                         ErrorCode.NONE,
                         original == null ? WriteCallback.UNKNOWN_OFFSET : original.getBaseOffset())
                 : (original, isComplete) -> {
-                  if (original == null
-                      && isComplete
-                      && kind == WriteKind.IDEMPOTENT
-                      && partition.getState().compactedLog.hasChunks()) {
-                    partition
-                        .getReader()
-                        .compactedReader
-                        .answerDuplicate(request, state.lastBaseOffset());
+                  if (original == null && isComplete && kind == WriteKind.IDEMPOTENT) {
+                    answerWithoutOriginal(partition, request, sequence, state);
                   } else {
                     verifyKafkaBatch(request, sequence, original, isComplete);
                   }
                 });
+  }
+
+  /**
+   * The original is deleted, but its sequences were stored. After a refusal, a client would write
+   * the records again under a new epoch.
+   */
+  private static void answerWithoutOriginal(
+      Partition partition, WriteRequest request, long sequence, SequenceState state) {
+    Runnable onNoDigest =
+        () -> {
+          boolean isLatest =
+              sequence + RecordBatches.getRecordCount(request.batch()) == state.nextSequence();
+          if (request.hasUniqueSequences()) {
+            request
+                .callback()
+                .onComplete(
+                    ErrorCode.NONE,
+                    isLatest ? state.lastBaseOffset() : WriteCallback.UNKNOWN_OFFSET);
+          } else {
+            request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+          }
+        };
+    if (partition.getState().compactedLog.hasChunks()) {
+      partition
+          .getReader()
+          .compactedReader
+          .answerDuplicate(request, state.lastBaseOffset(), onNoDigest);
+    } else {
+      onNoDigest.run();
+    }
   }
 
   /** Some Kafka clients give the sequences of a failed request to other records. */

@@ -176,10 +176,7 @@ final class PartitionLeader {
   }
 
   private static boolean isNativeDuplicate(WriteRequest request, @Nullable SequenceState previous) {
-    return request.kind() == WriteKind.NATIVE
-        && previous != null
-        && previous.epoch() == request.transactionId().epoch()
-        && request.sequence() < previous.nextSequence();
+    return request.kind() == WriteKind.NATIVE && request.hasUsedSequence(previous);
   }
 
   private void processWrite(WriteRequest request, @Nullable SequenceState previous) {
@@ -203,8 +200,22 @@ final class PartitionLeader {
     } else if (request.sequence() == request.lowestPendingSequence()) {
       appendWrite(request, request.sequence(), null);
     } else {
-      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+      refuseGap(request);
     }
+  }
+
+  /**
+   * A Kafka client takes a gap as proof that its earlier batches are not stored. They may be in a
+   * successor's log, so only a confirmed leader reports one.
+   */
+  private void refuseGap(WriteRequest request) {
+    if (request.kind() == WriteKind.NATIVE) {
+      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+      return;
+    }
+    replica.confirmLeadership(
+        isConfirmed ->
+            request.refuse(isConfirmed ? ErrorCode.OUT_OF_ORDER_WRITE : ErrorCode.NOT_LEADER));
   }
 
   /** Nothing verifies an idempotent producer's id, so those cannot take the whole table. */
@@ -226,7 +237,7 @@ final class PartitionLeader {
     } else if (sequence < previous.firstSequence()) {
       request.refuse(ErrorCode.WRITE_REJECTED);
     } else if (endSequence > previous.nextSequence()) {
-      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+      refuseGap(request);
     } else {
       answerDuplicate(request, sequence, previous);
     }

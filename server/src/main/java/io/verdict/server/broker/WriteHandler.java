@@ -50,14 +50,11 @@ public final class WriteHandler {
    * Appends a Kafka producer's batch outside a transaction. A batch with a producer id follows
    * Kafka's sequence rules: a gap is OUT_OF_ORDER_WRITE, an older epoch is PRODUCER_FENCED, and a
    * sequence older than the known ones is WRITE_REJECTED. A malformed batch is INVALID_REQUEST, and
-   * {@link RecordBatches#validateBatch} names its defect.
-   *
-   * @param recoversFromGap whether the client answers OUT_OF_ORDER_WRITE with a new epoch. Any
-   *     other client may continue its sequence once producers have expired, although an unknown
-   *     producer's batch may then overtake its predecessor
+   * {@link RecordBatches#validateBatch} names its defect. A duplicate whose original is deleted may
+   * get UNKNOWN_OFFSET.
    */
   public void appendKafkaBatch(
-      int groupId, byte[] batch, boolean recoversFromGap, WriteCallback onComplete) {
+      int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
     Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
     if (partition == null) {
@@ -73,10 +70,18 @@ public final class WriteHandler {
     PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
     SequenceState previous = leader.getSequenceState(producer.producerId());
     boolean maySkipSequences =
-        previous == null && !recoversFromGap && partition.getState().hasExpiredProducers();
+        previous == null && rules.maySkipSequences() && partition.getState().hasExpiredProducers();
     WriteRequest request =
         new WriteRequest(
-            kind, producer, sequence, maySkipSequences ? sequence : 0, 0, batch, callback);
+            kind,
+            producer,
+            sequence,
+            maySkipSequences ? sequence : 0,
+            0,
+            batch,
+            callback,
+            /* carriesCommit= */ false,
+            rules.hasUniqueSequences());
     if (RecordBatches.isTransactional(batch)
         || (kind == WriteKind.IDEMPOTENT && (producerId < 0 || epoch < 0 || sequence < 0))) {
       request.refuse(ErrorCode.INVALID_REQUEST);
@@ -98,6 +103,7 @@ public final class WriteHandler {
       int timeoutMillis,
       String principal,
       byte[] batch,
+      WriteRegistrar registrar,
       WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
     if (admitBatch(groupId, batch, /* isNative= */ false, callback) == null) {
@@ -119,7 +125,7 @@ public final class WriteHandler {
         || transactionId.sequence() >= MAX_KAFKA_TRANSACTION_SEQUENCE) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      submitTransactionalWrite(groupId, request, principal, null);
+      submitTransactionalWrite(groupId, request, principal, null, registrar);
     }
   }
 
@@ -133,6 +139,7 @@ public final class WriteHandler {
       int timeoutMillis,
       String principal,
       byte[] batch,
+      WriteRegistrar registrar,
       WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
     Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
@@ -154,7 +161,8 @@ public final class WriteHandler {
             batch,
             callback),
         principal,
-        null);
+        null,
+        registrar);
   }
 
   /**
@@ -172,6 +180,28 @@ public final class WriteHandler {
     } else {
       callback.accept(ErrorCode.INVALID_REQUEST);
     }
+  }
+
+  void appendKafkaBatch(
+      int groupId, byte[] batch, boolean recoversFromGap, WriteCallback onComplete) {
+    appendKafkaBatch(groupId, batch, new SequenceRules(!recoversFromGap, false), onComplete);
+  }
+
+  void appendKafkaTransactionalBatch(
+      int groupId,
+      TransactionId id,
+      int timeoutMillis,
+      String principal,
+      byte[] batch,
+      WriteCallback onComplete) {
+    appendKafkaTransactionalBatch(
+        groupId,
+        id,
+        timeoutMillis,
+        principal,
+        batch,
+        onResult -> onResult.accept(ErrorCode.NONE),
+        onComplete);
   }
 
   void handleNativeWrite(Connection connection, Write write) {
@@ -197,12 +227,14 @@ public final class WriteHandler {
             write.timeoutMillis(),
             batch,
             callback,
-            connection instanceof VoteSender.VotingConnection);
+            connection instanceof VoteSender.VotingConnection,
+            /* hasUniqueSequences= */ true);
     if (RecordBatches.isTransactional(batch)
         || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);
     } else {
-      submitTransactionalWrite(groupId, request, connection.getPeer().principal(), connection);
+      submitTransactionalWrite(
+          groupId, request, connection.getPeer().principal(), connection, null);
     }
   }
 
@@ -258,13 +290,15 @@ public final class WriteHandler {
       error = getRoutingError(groupId);
     } else if (partition.isInternal()) {
       error = ErrorCode.NOT_AUTHORIZED;
-    } else if (batch.length > partition.getMaxBatchBytes(isNative)) {
+    } else if (batch.length > partition.getMaxBatchBytes(isNative)
+        && !isIdempotentRetry(partition, batch)) {
       error = ErrorCode.LIMIT_EXCEEDED;
     } else {
       String defect = RecordBatches.validateBatch(batch);
       if (defect == null
           && partition.getTopicConfig().isCompacted()
-          && RecordBatches.hasRecordWithoutKey(batch)) {
+          && RecordBatches.hasRecordWithoutKey(batch)
+          && !isIdempotentRetry(partition, batch)) {
         defect = RecordBatches.MISSING_KEY;
       }
       if (defect == null) {
@@ -277,8 +311,29 @@ public final class WriteHandler {
     return null;
   }
 
+  /**
+   * Returns whether {@code batch} has a used sequence, and so cannot be appended. It is exempt from
+   * the topic's settings, which may have changed since its original was stored.
+   */
+  private static boolean isIdempotentRetry(Partition partition, byte[] batch) {
+    BatchSequence header = BatchSequence.fromBatch(batch);
+    if (header == null || RecordBatches.isTransactional(batch)) {
+      return false;
+    }
+    SequenceState state =
+        Objects.requireNonNull(partition.getLeader())
+            .getSequenceState(new SequenceOwner.Idempotent(header.producerId()).getKey());
+    return state != null
+        && state.epoch() == header.epoch()
+        && state.unwrapKafkaSequence(header.baseSequence()) < state.nextSequence();
+  }
+
   private void submitTransactionalWrite(
-      int groupId, WriteRequest request, String principal, @Nullable Connection connection) {
+      int groupId,
+      WriteRequest request,
+      String principal,
+      @Nullable Connection connection,
+      @Nullable WriteRegistrar registrar) {
     if (!isValidTransactionId(request.transactionId())
         || request.lowestPendingSequence() < 0
         || request.sequence() < request.lowestPendingSequence()
@@ -289,13 +344,17 @@ public final class WriteHandler {
         && request.timeoutMillis() > Limits.MAX_TRANSACTION_TIMEOUT_MILLIS) {
       request.refuse(ErrorCode.LIMIT_EXCEEDED);
     } else {
-      routeTransactionalWrite(groupId, request, principal, connection);
+      routeTransactionalWrite(groupId, request, principal, connection, registrar);
     }
   }
 
-  /** Writes that wait for a producer check come back here, in their arrival order. */
+  /** Writes that wait for a producer check or for {@code registrar} come back here, in order. */
   private void routeTransactionalWrite(
-      int groupId, WriteRequest request, String principal, @Nullable Connection connection) {
+      int groupId,
+      WriteRequest request,
+      String principal,
+      @Nullable Connection connection,
+      @Nullable WriteRegistrar registrar) {
     Partition partition = partitions.get(groupId);
     PartitionLeader leader = partition == null ? null : partition.getLeader();
     if (partition == null || leader == null) {
@@ -307,22 +366,34 @@ public final class WriteHandler {
     SequenceState previous = leader.getSequenceState(producer.producerId());
     long minCheckId = previous == null ? partition.getMinCheckId() : 0;
     ErrorCode admission = producers.admitProducer(producer, principal, connection, minCheckId);
-    if (admission == ErrorCode.NONE) {
-      leader.handleWrite(request, previous);
-    } else if (admission != null) {
-      request.refuse(admission);
-    } else {
+    if (admission == null) {
       producers.awaitCheck(
           producer,
           request.batch().length,
-          error -> {
-            if (error == ErrorCode.NONE) {
-              routeTransactionalWrite(groupId, request, principal, connection);
-            } else {
-              request.refuse(error);
-            }
-          });
+          createContinuation(groupId, request, principal, connection, registrar));
+    } else if (admission != ErrorCode.NONE) {
+      request.refuse(admission);
+    } else if (registrar == null || request.hasUsedSequence(previous)) {
+      // A delayed duplicate of protocol V1 must not register a later transaction.
+      leader.handleWrite(request, previous);
+    } else {
+      registrar.registerWrite(createContinuation(groupId, request, principal, connection, null));
     }
+  }
+
+  private Consumer<ErrorCode> createContinuation(
+      int groupId,
+      WriteRequest request,
+      String principal,
+      @Nullable Connection connection,
+      @Nullable WriteRegistrar registrar) {
+    return error -> {
+      if (error == ErrorCode.NONE) {
+        routeTransactionalWrite(groupId, request, principal, connection, registrar);
+      } else {
+        request.refuse(error);
+      }
+    };
   }
 
   private boolean isValidTransactionId(TransactionId id) {

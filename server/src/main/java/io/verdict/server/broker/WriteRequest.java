@@ -2,6 +2,7 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.TransactionId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write with a validated batch.
@@ -10,6 +11,7 @@ import io.verdict.protocol.transaction.TransactionId;
  *     the key of a {@link SequenceOwner}
  * @param lowestPendingSequence the producer retries no write below this sequence
  * @param carriesCommit whether its acknowledgement is a vote for the commit
+ * @param hasUniqueSequences see {@link SequenceRules}
  */
 record WriteRequest(
     WriteKind kind,
@@ -19,7 +21,8 @@ record WriteRequest(
     int timeoutMillis,
     byte[] batch,
     WriteCallback callback,
-    boolean carriesCommit) {
+    boolean carriesCommit,
+    boolean hasUniqueSequences) {
   WriteRequest(
       WriteKind kind,
       TransactionId transactionId,
@@ -36,11 +39,19 @@ record WriteRequest(
         timeoutMillis,
         batch,
         callback,
-        /* carriesCommit= */ false);
+        /* carriesCommit= */ false,
+        /* hasUniqueSequences= */ false);
   }
 
   long getProducerId() {
     return transactionId.producerId();
+  }
+
+  /** Returns whether {@code previous} has passed this write's sequence, which must be unwrapped. */
+  boolean hasUsedSequence(@Nullable SequenceState previous) {
+    return previous != null
+        && previous.epoch() == transactionId.epoch()
+        && sequence < previous.nextSequence();
   }
 
   void refuse(ErrorCode error) {

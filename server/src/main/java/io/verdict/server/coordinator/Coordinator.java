@@ -22,6 +22,7 @@ import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
@@ -31,9 +32,11 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
+import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
 import io.verdict.protocol.message.EvidenceMessage.DeferralMarks;
 import io.verdict.protocol.message.EvidenceMessage.MarkHorizon;
@@ -187,6 +190,17 @@ public final class Coordinator {
                 Shards.getHomeShard(message.producerId(), shardCount),
                 leader -> leader.currentTransactions().handleRequest(connection, message),
                 error -> connection.send(CurrentTransaction.createEmpty(message, error))));
+    dispatcher.register(
+        RegisterTransaction.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        GetTransactionUsage.class,
+        (connection, message) ->
+            routeToLeader(
+                true,
+                message.transactionId().shard(),
+                leader -> leader.currentTransactions().reportUsage(connection, message),
+                error -> connection.send(new TransactionUsage(message.requestId(), error, false))));
     dispatcher.register(InquireOutcome.class, this::handleInquiry);
   }
 

@@ -3,11 +3,14 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Numbers the transactions of Kafka's protocol V1, on the leader of their home shard. An aborted
@@ -20,14 +23,36 @@ record CurrentTransactionFinder(
     TransactionManager transactions,
     int maxPendingRequests) {
   void handleRequest(Connection connection, GetCurrentTransaction request) {
+    runRead(
+        () -> reportTransaction(connection, request),
+        error -> connection.send(CurrentTransaction.createEmpty(request, error)));
+  }
+
+  void reportUsage(Connection connection, GetTransactionUsage request) {
+    long requestId = request.requestId();
+    runRead(
+        () ->
+            connection.send(
+                new TransactionUsage(requestId, ErrorCode.NONE, isUnused(request.transactionId()))),
+        error -> connection.send(new TransactionUsage(requestId, error, false)));
+  }
+
+  private boolean isUnused(TransactionId id) {
+    return state.isUndecided(id)
+        && state.getRegistry().isTracked(id.producerId())
+        && state.getRegistry().findRegistration(id) == null
+        && !transactions.isKnownOpen(id);
+  }
+
+  private void runRead(Runnable read, Consumer<ErrorCode> onRefusal) {
     ErrorCode error =
         log.getWaitingTaskCount() + store.getPendingQueryCount() < maxPendingRequests
             ? log.getResolutionError()
             : ErrorCode.OVERLOADED;
     if (error == ErrorCode.NONE) {
-      log.confirmLeadership(() -> reportTransaction(connection, request));
+      log.confirmLeadership(read);
     } else {
-      connection.send(CurrentTransaction.createEmpty(request, error));
+      onRefusal.accept(error);
     }
   }
 

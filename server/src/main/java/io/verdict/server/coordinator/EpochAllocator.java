@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.coordinator.StoreSchema.EpochId;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,12 @@ record EpochAllocator(
     return latest == null ? 0 : latest.epoch() + 1;
   }
 
-  private static boolean isKafkaProducer(OpenProducer request) {
+  /** Returns whether the log may hold a {@link StateRecord.OpenOrderedEpoch}. */
+  boolean supportsOrderedEpochs() {
+    return metadata.getClusterVersion() >= Versions.V3 || !state.getRegistry().isEmpty();
+  }
+
+  static boolean isKafkaProducer(OpenProducer request) {
     return request.delegatingPrincipal() != null;
   }
 }

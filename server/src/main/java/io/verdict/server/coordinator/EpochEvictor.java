@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a shard's heap bounded by closing epochs, which moves them to the store: those that are
- * idle on every shard, and the largest ones if outcomes use too much memory. Closing an epoch is
- * always safe; a live producer reopens.
+ * idle on every shard, and the largest ones if outcomes use too much memory. Closing an epoch
+ * aborts its undecided transactions; a live producer reopens.
  *
  * <p>Near the limit of open epochs the idle timeout shrinks, so that single-use transactional ids
  * make room for new ones. That spares the epochs whose producer or open transaction this leader has
- * heard of.
+ * heard of, and those with a registered transaction.
  */
 final class EpochEvictor {
   private static final long SCAN_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -92,7 +92,7 @@ final class EpochEvictor {
   void onTick() {
     if (loop.getMonotonicNanos() >= nextScanNanos && log.getResolutionError() == ErrorCode.NONE) {
       nextScanNanos = loop.getMonotonicNanos() + SCAN_INTERVAL_NANOS;
-      inquiredTransactions.values().removeIf(id -> !isUndecided(id));
+      inquiredTransactions.values().removeIf(id -> !state.isUndecided(id));
       refreshMillisByProducerId
           .values()
           .removeIf(millis -> state.getLogTimeMillis() - millis > REFRESH_LIFETIME_MILLIS);
@@ -118,7 +118,7 @@ final class EpochEvictor {
 
   /** Keeps the epoch of an open transaction, which may have no producer attached. */
   void recordInquiry(TransactionId id) {
-    if (isUndecided(id)) {
+    if (state.isUndecided(id)) {
       inquiredTransactions.put(id.producerId(), id);
       renewIfDue(id.producerId(), id.epoch());
     }
@@ -234,10 +234,22 @@ final class EpochEvictor {
 
   private boolean isIdle(ProducerEpoch epoch) {
     long idleMillis = getIdleMillis(epoch);
-    return idleMillis >= idleTimeoutMillis
-        || (idleMillis >= reducedIdleTimeoutMillis
-            && !inquiredTransactions.containsKey(epoch.getProducerId())
-            && !refreshMillisByProducerId.containsKey(epoch.getProducerId()));
+    return idleMillis >= Math.min(idleTimeoutMillis, reducedIdleTimeoutMillis)
+        && idleMillis >= getMinIdleMillis(epoch.getProducerId());
+  }
+
+  /**
+   * Returns the idle time that an epoch is granted even near the limit. An offline partition sends
+   * no inquiry, so a registered transaction must not depend on one to last for its timeout.
+   */
+  private long getMinIdleMillis(long producerId) {
+    boolean isInUse =
+        inquiredTransactions.containsKey(producerId)
+            || refreshMillisByProducerId.containsKey(producerId);
+    return state.getRegistry().getRegistrations(producerId).stream()
+        .mapToLong(registration -> idleTimeoutMillis + registration.timeoutMillis())
+        .max()
+        .orElse(isInUse ? idleTimeoutMillis : 0);
   }
 
   private void updateReducedIdleTimeout() {
@@ -250,14 +262,6 @@ final class EpochEvictor {
         (long)
             (idleTimeoutMillis
                 * StrictMath.pow((double) MIN_IDLE_TIMEOUT_MILLIS / idleTimeoutMillis, pressure));
-  }
-
-  private boolean isUndecided(TransactionId id) {
-    ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
-    return epoch != null
-        && id.sequence() >= 0
-        && epoch.getHeapDecision(id.sequence()) == null
-        && !epoch.isStored(id.sequence());
   }
 
   private long getIdleMillis(ProducerEpoch epoch) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The partitions that have asked about undecided transactions, and the commits that wait for one.
  *
  * <p>A Kafka producer commits only a transaction with records, but a race in the Java client can
- * send EndTxn before them. So its commit is held until a partition shows that it has a record.
+ * send EndTxn before them. So a commit without a registered write is held until a partition
+ * inquires.
  */
 final class InquiryTable {
   /** Several inquiry intervals, at four ticks per second. */

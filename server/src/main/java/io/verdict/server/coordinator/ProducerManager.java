@@ -8,12 +8,17 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.transaction.KafkaIdLayout;
 import io.verdict.server.coordinator.StoreSchema.EpochId;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Issues, checks and closes epochs on the leader of their home shard. */
@@ -42,9 +47,43 @@ final class ProducerManager {
   /**
    * The epoch already issued to a request, the latest one of its transactional id, and whether the
    * new id has a closed one.
+   *
+   * @param isLatestOrdered whether a {@link StateRecord.OpenOrderedEpoch} opened {@code latest}
+   * @param namesLatestInstance see {@link EpochSuccessors#namesLatestInstance}
    */
   private record StoredEpochs(
-      @Nullable EpochId issued, @Nullable EpochId latest, boolean isIdTaken) {}
+      @Nullable EpochId issued,
+      @Nullable EpochId latest,
+      boolean isIdTaken,
+      boolean isLatestOrdered,
+      boolean namesLatestInstance) {
+    static StoredEpochs readEpochs(StoreSchema schema, OpenProducer message, long producerId)
+        throws IOException {
+      String transactionalId = message.transactionalId();
+      EpochId ordered =
+          transactionalId == null ? null : schema.getLatestOrderedEpoch(transactionalId);
+      EpochId latest =
+          transactionalId == null || ordered != null
+              ? ordered
+              : schema.getLatestEpoch(transactionalId);
+      EpochId issued = schema.getIssuedEpoch(transactionalId, message.requestId());
+      return new StoredEpochs(
+          issued,
+          latest,
+          schema.hasClosedEpoch(producerId),
+          ordered != null,
+          issued == null
+              && latest != null
+              && EpochSuccessors.namesLatestInstance(schema, message, latest));
+    }
+
+    /**
+     * Returns whether a Kafka epoch after {@code latest} is hidden by the order of their numbers.
+     */
+    boolean hidesWrappedEpochs() {
+      return latest != null && !isLatestOrdered && latest.epoch() >= KafkaIdLayout.MAX_EPOCH;
+    }
+  }
 
   ProducerManager(
       ShardState state,
@@ -87,32 +126,61 @@ final class ProducerManager {
 
   private void processOpenQueue(OpenTarget target, ArrayDeque<OpenRequest> queue) {
     OpenRequest request = queue.getFirst();
-    String transactionalId = target.transactionalId();
     long producerId = allocator.drawProducerId(request.message());
     store.runQuery(
-        schema ->
-            new StoredEpochs(
-                schema.getIssuedEpoch(transactionalId, request.message().requestId()),
-                transactionalId == null ? null : schema.getLatestEpoch(transactionalId),
-                schema.hasClosedEpoch(producerId)),
-        stored -> {
-          if (!log.isActive()) {
-            return;
-          }
-          decideOpen(request, stored, producerId);
-          log.runAfterCommit(
-              () -> {
-                queue.removeFirst();
-                if (queue.isEmpty()) {
-                  openQueues.remove(target);
-                } else {
-                  processOpenQueue(target, queue);
-                }
-              });
-        });
+        schema -> StoredEpochs.readEpochs(schema, request.message(), producerId),
+        stored ->
+            findReplacedProducers(
+                target,
+                stored,
+                replacedIds -> {
+                  if (log.isActive()) {
+                    decideOpen(request, stored, replacedIds, producerId);
+                    log.runAfterCommit(() -> advanceOpenQueue(target, queue));
+                  }
+                }));
   }
 
-  private void decideOpen(OpenRequest request, StoredEpochs stored, long producerId) {
+  private void advanceOpenQueue(OpenTarget target, ArrayDeque<OpenRequest> queue) {
+    queue.removeFirst();
+    if (queue.isEmpty()) {
+      openQueues.remove(target);
+    } else {
+      processOpenQueue(target, queue);
+    }
+  }
+
+  /**
+   * Reports the producers of the transactional id that may have an open epoch. Release 0.2 closed
+   * none of those that it issued after a wrap-around.
+   */
+  private void findReplacedProducers(
+      OpenTarget target, StoredEpochs stored, Consumer<List<Long>> callback) {
+    if (!stored.hidesWrappedEpochs()) {
+      EpochId latest = stored.latest();
+      callback.accept(latest == null ? List.of() : List.of(latest.producerId()));
+      return;
+    }
+    List<Long> openIds =
+        state.getOpenEpochs().stream()
+            .map(ProducerEpoch::getProducerId)
+            .filter(state::isHomeShard)
+            .toList();
+    store.runQuery(
+        schema -> {
+          List<Long> replacedIds = new ArrayList<>();
+          for (long openId : openIds) {
+            if (Objects.equals(target.transactionalId(), schema.getTransactionalId(openId))) {
+              replacedIds.add(openId);
+            }
+          }
+          return replacedIds;
+        },
+        callback);
+  }
+
+  private void decideOpen(
+      OpenRequest request, StoredEpochs stored, List<Long> replacedIds, long producerId) {
     OpenProducer message = request.message();
     EpochId issued = stored.issued();
     EpochId latest = stored.latest();
@@ -138,7 +206,7 @@ final class ProducerManager {
       log.confirmLeadership(() -> completeOpen(request, refusal));
       return;
     }
-    ErrorCode error = getOpenError(message, latest);
+    ErrorCode error = getOpenError(message, stored);
     if (error != ErrorCode.NONE) {
       log.confirmLeadership(() -> completeOpen(request, createRefusal(message, error)));
       return;
@@ -148,11 +216,12 @@ final class ProducerManager {
       completeOpen(request, createRefusal(message, ErrorCode.OVERLOADED));
       return;
     }
-    ProducerEpoch previous = latest == null ? null : state.getOpenEpoch(latest.producerId());
-    if (previous != null) {
-      // Every shard applies the changes in order, so the new epoch's propagation implies the
-      // fencing.
-      log.closeEpoch(previous);
+    // Every shard applies the changes in order, so the new epoch's propagation implies the fencing.
+    for (long replacedId : replacedIds) {
+      ProducerEpoch previous = state.getOpenEpoch(replacedId);
+      if (previous != null) {
+        log.closeEpoch(previous);
+      }
     }
     EpochId next = new EpochId(producerId, allocator.chooseEpoch(message, latest));
     Peer peer = request.connection().getPeer();
@@ -160,24 +229,38 @@ final class ProducerManager {
         peer.node() == null
             ? peer.principal()
             : Objects.requireNonNullElse(message.delegatingPrincipal(), peer.principal());
-    log.appendEpochChange(
-        next.producerId(),
+    StateRecord.OpenEpoch open =
         new StateRecord.OpenEpoch(
             message.requestId(),
             message.transactionalId(),
             next.producerId(),
             next.epoch(),
-            principal));
+            principal);
+    // This node's metadata may be older than that of the leader that ordered the latest epoch.
+    boolean isOrdered =
+        message.transactionalId() != null
+            && (stored.isLatestOrdered() || allocator.supportsOrderedEpochs());
+    log.appendEpochChange(
+        next.producerId(),
+        isOrdered
+            ? new StateRecord.OpenOrderedEpoch(
+                open, peer.node() != null && EpochAllocator.isKafkaProducer(message))
+            : open);
     log.runAfterCommit(() -> completeAfterPropagation(request, next));
   }
 
-  private ErrorCode getOpenError(OpenProducer message, @Nullable EpochId latest) {
-    EpochId expected = new EpochId(message.previousProducerId(), message.previousEpoch());
+  private ErrorCode getOpenError(OpenProducer message, StoredEpochs stored) {
     if (message.transactionalId() != null
-        && expected.producerId() >= 0
-        && !expected.equals(latest)) {
+        && message.previousProducerId() >= 0
+        && !stored.namesLatestInstance()) {
       return ErrorCode.PRODUCER_FENCED;
     }
+    if (stored.hidesWrappedEpochs()
+        && !allocator.supportsOrderedEpochs()
+        && EpochAllocator.isKafkaProducer(message)) {
+      return ErrorCode.LIMIT_EXCEEDED;
+    }
+    EpochId latest = stored.latest();
     boolean addsProducer = latest == null || state.getOpenEpoch(latest.producerId()) == null;
     if (latest != null && latest.epoch() == Integer.MAX_VALUE) {
       return ErrorCode.LIMIT_EXCEEDED;

@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
 import io.verdict.protocol.net.Connection;
@@ -40,6 +41,21 @@ sealed interface Requester {
     /** Sends nothing, since a partition repeats its inquiry until it has a decision. */
     @Override
     public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {}
+  }
+
+  /** A broker that registers a Kafka transaction. */
+  record Registrant(Connection connection, long requestId) implements Requester {
+    @Override
+    public void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {
+      connection.send(
+          new RegistrationResult(
+              requestId, decision.isCommitted() ? ErrorCode.CONFLICT : ErrorCode.WRITE_REJECTED));
+    }
+
+    @Override
+    public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {
+      connection.send(new RegistrationResult(requestId, error));
+    }
   }
 
   /** A broker that asks whether the transaction may still be written to. */

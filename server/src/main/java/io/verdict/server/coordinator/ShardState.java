@@ -23,6 +23,7 @@ final class ShardState {
 
   private static final VersionedCodec<Image> CODEC = new VersionedCodec<>(Image.class, 1);
   private static final VersionedCodec<ImageV2> CODEC_V2 = new VersionedCodec<>(ImageV2.class, 2);
+  private static final VersionedCodec<ImageV3> CODEC_V3 = new VersionedCodec<>(ImageV3.class, 3);
 
   /** Far more than a replica can lag by, and small against the 32 bits of a Kafka producer id. */
   private static final long SKIPPED_PRODUCER_IDS = 1 << 24;
@@ -33,6 +34,7 @@ final class ShardState {
   private final Long2ObjectHashMap<ProducerEpoch> openEpochs = new Long2ObjectHashMap<>();
   private final EpochOutbox outbox;
   private final Timeline timeline;
+  private final TransactionRegistry registry;
   private final KeyRateMeter keyRate;
   private final long[] importedNumbers;
   private final long[] logTimesMillis;
@@ -64,12 +66,20 @@ final class ShardState {
   /** A snapshot of a log that holds records of cluster version 2. */
   record ImageV2(Image image, Timeline.Image timeline) {}
 
+  /** A snapshot of a log that holds records of cluster version 3. */
+  record ImageV3(ImageV2 base, TransactionRegistry.Image registry) {}
+
   /** Restores {@code snapshot}, which is empty for the initial state. */
   ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
     this.shard = shard;
     this.shardCount = shardCount;
     this.store = store;
-    ImageV2 decoded = decodeSnapshot(snapshot);
+    ImageV3 imageV3 =
+        snapshot.length > 0 && CODEC_V3.canDecode(snapshot)
+            ? CODEC_V3.decode(snapshot)
+            : new ImageV3(decodeSnapshot(snapshot), TransactionRegistry.Image.EMPTY);
+    registry = new TransactionRegistry(imageV3.registry());
+    ImageV2 decoded = imageV3.base();
     Image image = decoded.image();
     timeline = new Timeline(decoded.timeline());
     lastEntryIndex = image.lastEntryIndex();
@@ -125,9 +135,11 @@ final class ShardState {
             importedNumbers,
             outbox.createImage(),
             epochs);
-    return timeline.isEmpty()
-        ? CODEC.encode(image)
-        : CODEC_V2.encode(new ImageV2(image, timeline.createImage()));
+    ImageV2 imageV2 = new ImageV2(image, timeline.createImage());
+    if (!registry.isEmpty()) {
+      return CODEC_V3.encode(new ImageV3(imageV2, registry.createImage()));
+    }
+    return timeline.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
 
   void applyEntry(long index, StateLogEntry entry) {
@@ -162,9 +174,19 @@ final class ShardState {
       store.putPermanentKey(
           retain.key(), new KeyRecord.Committed(retain.winner(), retain.winnerLogIndex(), true));
     } else if (record instanceof StateRecord.OpenEpoch open) {
-      lastProducerId = Math.max(lastProducerId, open.producerId());
       store.queueWrite(schema -> schema.putIssuedEpoch(open));
-      applyEpochChange(new EpochChange(open.producerId(), open.epoch(), open.principal()));
+      applyOpen(open);
+    } else if (record instanceof StateRecord.OpenOrderedEpoch ordered) {
+      store.queueWrite(schema -> schema.putOrderedEpoch(ordered.open(), index));
+      applyOpen(ordered.open());
+      if (ordered.registersTransactions()) {
+        registry.trackEpoch(ordered.open().producerId());
+      }
+    } else if (record instanceof StateRecord.RegisterTransaction register) {
+      if (isUndecided(register.registration().transactionId())) {
+        registry.addRegistration(register.registration());
+        renewProducer(register.registration().transactionId().producerId());
+      }
     } else if (record instanceof StateRecord.CloseEpoch close) {
       applyEpochChange(new EpochChange(close.producerId(), close.epoch(), null));
     } else if (record instanceof StateRecord.ImportEpochChange imported) {
@@ -176,10 +198,7 @@ final class ShardState {
           logTimesMillis,
           other -> Math.max(logTimesMillis[other], propagation.logTimesMillis()[other]));
     } else if (record instanceof StateRecord.RenewProducer renew) {
-      ProducerEpoch epoch = openEpochs.get(renew.producerId());
-      if (epoch != null) {
-        epoch.recordActivity(getLogTimeMillis());
-      }
+      renewProducer(renew.producerId());
     } else if (record instanceof StateRecord.SkipEpochChanges skip) {
       importedNumbers[skip.homeShard()] = skip.lastNumber();
     } else if (record instanceof StateRecord.RecoverShard) {
@@ -191,6 +210,18 @@ final class ShardState {
       timeline.setWallClock(clock.wallClockMillis());
     } else {
       throw new InvariantViolation("Unhandled state record: " + record);
+    }
+  }
+
+  private void applyOpen(StateRecord.OpenEpoch open) {
+    lastProducerId = Math.max(lastProducerId, open.producerId());
+    applyEpochChange(new EpochChange(open.producerId(), open.epoch(), open.principal()));
+  }
+
+  private void renewProducer(long producerId) {
+    ProducerEpoch epoch = openEpochs.get(producerId);
+    if (epoch != null) {
+      epoch.recordActivity(getLogTimeMillis());
     }
   }
 
@@ -214,6 +245,7 @@ final class ShardState {
       throw new InvariantViolation("Decision outside an open epoch: " + id + ", " + decision);
     }
     epoch.recordActivity(getLogTimeMillis());
+    registry.removeTransaction(id);
     OutcomePage.Image fullPage = epoch.putDecision(id.sequence(), decision);
     if (fullPage != null) {
       store.queueWrite(schema -> schema.putPage(id.producerId(), id.epoch(), fullPage));
@@ -240,6 +272,7 @@ final class ShardState {
       for (LogIndexBlock.Image block : previous.closeEpoch(lastEntryIndex)) {
         store.putLogIndexes(producerId, previous.getEpoch(), block, lastEntryIndex);
       }
+      registry.removeEpoch(producerId);
       ProducerEpoch.Image image = previous.createImage();
       store.queueWrite(schema -> schema.putClosedEpoch(image));
     }
@@ -277,6 +310,19 @@ final class ShardState {
 
   Collection<ProducerEpoch> getOpenEpochs() {
     return openEpochs.values();
+  }
+
+  /** Returns whether {@code id} belongs to an open epoch, and has no decision. */
+  boolean isUndecided(TransactionId id) {
+    ProducerEpoch epoch = getOpenEpoch(id.producerId(), id.epoch());
+    return epoch != null
+        && id.sequence() >= 0
+        && epoch.getHeapDecision(id.sequence()) == null
+        && !epoch.isStored(id.sequence());
+  }
+
+  TransactionRegistry getRegistry() {
+    return registry;
   }
 
   EpochOutbox getOutbox() {

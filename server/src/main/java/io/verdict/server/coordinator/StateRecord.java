@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.message.CoordinatorMessage.EpochChange;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
@@ -86,4 +87,17 @@ public sealed interface StateRecord {
   /** Dates the log, so that a later loss can name its start. It needs cluster version 2. */
   @Tag(21)
   record SetWallClock(long wallClockMillis) implements StateRecord {}
+
+  /**
+   * Replaces {@link OpenEpoch} for a transactional id in cluster version 3. The id's epochs are
+   * ordered by log index, since their numbers wrap around.
+   *
+   * @param registersTransactions whether each write follows a {@link RegisterTransaction}
+   */
+  @Tag(50)
+  record OpenOrderedEpoch(OpenEpoch open, boolean registersTransactions) implements StateRecord {}
+
+  /** Adds to the registration of an undecided transaction, and is ignored for any other. */
+  @Tag(51)
+  record RegisterTransaction(TransactionRegistration registration) implements StateRecord {}
 }

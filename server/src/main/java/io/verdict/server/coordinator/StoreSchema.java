@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ final class StoreSchema {
   private static final byte NAMED_EPOCH = 5;
   private static final byte TRANSACTIONAL_ID = 6;
   private static final byte LOG_INDEX_BLOCK = 7;
+  private static final byte ORDERED_EPOCH = 8;
 
   private static final byte[] COPY_CURSOR_KEY = {COMPLETE_INDEX, 1};
   private static final byte[] ZERO_DIGEST_KEY =
@@ -112,13 +115,22 @@ final class StoreSchema {
 
   @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
   void putIssuedEpoch(StateRecord.OpenEpoch open) {
+    putEpoch(
+        open, id -> createDigestKey(NAMED_EPOCH, id, Integer.BYTES).putInt(~open.epoch()).array());
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer comes from ByteBuffer.allocate.
+  void putOrderedEpoch(StateRecord.OpenEpoch open, long logIndex) {
+    putEpoch(open, id -> createDigestKey(ORDERED_EPOCH, id, Long.BYTES).putLong(~logIndex).array());
+  }
+
+  /** {@code createOrderKey} maps a transactional id to a key that sorts its latest epoch first. */
+  private void putEpoch(StateRecord.OpenEpoch open, Function<String, byte[]> createOrderKey) {
     byte[] value = EPOCH_ID_CODEC.encode(new EpochId(open.producerId(), open.epoch()));
     String transactionalId = open.transactionalId();
     bufferWrite(PERMANENT_TABLE_ID, createRequestKey(transactionalId, open.requestId()), value);
     if (transactionalId != null) {
-      // The complement sorts the latest epoch first.
-      ByteBuffer key = createDigestKey(NAMED_EPOCH, transactionalId, Integer.BYTES);
-      bufferWrite(PERMANENT_TABLE_ID, key.putInt(~open.epoch()).array(), value);
+      bufferWrite(PERMANENT_TABLE_ID, createOrderKey.apply(transactionalId), value);
       bufferWrite(
           PERMANENT_TABLE_ID, createNameKey(open.producerId()), transactionalId.getBytes(UTF_8));
     }
@@ -262,10 +274,34 @@ final class StoreSchema {
     return value == null ? null : EPOCH_ID_CODEC.decode(value);
   }
 
+  /** Returns the epoch that was issued to the lowest request id of an inclusive range, or null. */
+  @Nullable EpochId findIssuedEpoch(String transactionalId, long firstRequestId, long lastRequestId)
+      throws IOException {
+    byte[] lastKey = createRequestKey(transactionalId, lastRequestId);
+    return findFirstEpoch(
+        createRequestKey(transactionalId, firstRequestId),
+        entry -> Arrays.compareUnsigned(entry.key(), lastKey) <= 0);
+  }
+
   @Nullable EpochId getLatestEpoch(String transactionalId) throws IOException {
-    byte[] prefix = createDigestKey(NAMED_EPOCH, transactionalId, 0).array();
-    for (KeyValueStore.Entry entry : store.scanEntries(PERMANENT_TABLE_ID, prefix, 1)) {
-      if (entry.hasKeyPrefix(prefix)) {
+    EpochId ordered = getLatestOrderedEpoch(transactionalId);
+    return ordered != null ? ordered : findFirstEpoch(NAMED_EPOCH, transactionalId);
+  }
+
+  /** Returns null unless a {@link StateRecord.OpenOrderedEpoch} has opened the id. */
+  @Nullable EpochId getLatestOrderedEpoch(String transactionalId) throws IOException {
+    return findFirstEpoch(ORDERED_EPOCH, transactionalId);
+  }
+
+  private @Nullable EpochId findFirstEpoch(byte type, String transactionalId) throws IOException {
+    byte[] prefix = createDigestKey(type, transactionalId, 0).array();
+    return findFirstEpoch(prefix, entry -> entry.hasKeyPrefix(prefix));
+  }
+
+  private @Nullable EpochId findFirstEpoch(
+      byte[] firstKey, Predicate<KeyValueStore.Entry> isInRange) throws IOException {
+    for (KeyValueStore.Entry entry : store.scanEntries(PERMANENT_TABLE_ID, firstKey, 1)) {
+      if (isInRange.test(entry)) {
         return EPOCH_ID_CODEC.decode(entry.value());
       }
     }

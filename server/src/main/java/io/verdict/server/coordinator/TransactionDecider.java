@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
@@ -178,9 +179,12 @@ final class TransactionDecider {
     }
   }
 
-  /** A Kafka producer names no participants, but each of its partitions has inquired. */
+  /** A Kafka producer names no participants, but they are registered or have inquired. */
   private boolean hasDeletedParticipant(PendingDecision pending) {
-    for (int groupId : pending.participantGroupIds) {
+    TransactionRegistration registration =
+        state.getRegistry().findRegistration(pending.request.id());
+    for (int groupId :
+        registration == null ? pending.participantGroupIds : registration.groupIds()) {
       if (metadata.isPartitionDeleted(groupId)) {
         return true;
       }

@@ -50,9 +50,10 @@ final class TransactionManager {
             state, log, keys, commitQueue, inquiries, responder, maxPendingRequests, context);
   }
 
-  /** Returns whether a request or an inquiry shows that an undecided transaction has begun. */
+  /** Returns whether the log, a request or an inquiry shows an undecided transaction. */
   boolean isKnownOpen(TransactionId id) {
-    return decider.isPending(id)
+    return state.getRegistry().hasWrites(id)
+        || decider.isPending(id)
         || commitQueue.containsRequest(id)
         || inquiries.containsTransaction(id);
   }
@@ -62,14 +63,21 @@ final class TransactionManager {
   }
 
   void onTick() {
-    inquiries.onTick(
-        commit ->
-            handleRequest(
-                new TransactionRequest.Abort(
-                    commit.requester(),
-                    commit.id(),
-                    commit.participantGroupIds(),
-                    AbortReason.WRITE_FAILED)));
+    inquiries.onTick(this::expireHeldCommit);
+  }
+
+  /**
+   * Only the log can prove that a transaction has no write, since its partitions may be offline.
+   * Without that proof the requester learns that it is undecided, and repeats the commit.
+   */
+  private void expireHeldCommit(TransactionRequest.Commit commit) {
+    TransactionId id = commit.id();
+    TransactionRegistry registry = state.getRegistry();
+    handleRequest(
+        registry.isTracked(id.producerId()) && !registry.hasWrites(id)
+            ? new TransactionRequest.Abort(
+                commit.requester(), id, commit.participantGroupIds(), AbortReason.WRITE_FAILED)
+            : new TransactionRequest.Query(commit.requester(), id));
   }
 
   void handleRequest(TransactionRequest request) {
@@ -97,13 +105,18 @@ final class TransactionManager {
 
   private void handleUndecided(TransactionRequest request, boolean confirmed) {
     if (request instanceof TransactionRequest.Commit commit) {
-      if (!commit.awaitsInquiry() || hasInquirer(commit.id())) {
+      if (!commit.awaitsInquiry()
+          || state.getRegistry().hasWrites(commit.id())
+          || hasInquirer(commit.id())) {
         decider.startCommit(commit);
       } else if (!inquiries.holdCommit(commit)) {
         responder.sendUndecided(commit, ErrorCode.OVERLOADED);
       }
     } else if (request instanceof TransactionRequest.Abort abort) {
       decider.startAbort(abort);
+    } else if (request instanceof TransactionRequest.Register register
+        && state.getRegistry().lacksRegistration(register.registration())) {
+      appendRegistration(register);
     } else if (request.requester() instanceof Requester.Partition partition) {
       TransactionRequest heldCommit = inquiries.addInquirer(request.id(), partition);
       if (heldCommit != null) {
@@ -112,6 +125,23 @@ final class TransactionManager {
     } else {
       reportAbsence(request, ErrorCode.NONE, confirmed);
     }
+  }
+
+  private void appendRegistration(TransactionRequest.Register request) {
+    ErrorCode error =
+        log.getWaitingTaskCount() < maxPendingRequests
+            ? log.getAdmissionError()
+            : ErrorCode.OVERLOADED;
+    if (error == ErrorCode.NONE) {
+      error = state.getRegistry().getCapacityError(request.id());
+    }
+    if (error != ErrorCode.NONE) {
+      responder.sendUndecided(request, error);
+      return;
+    }
+    log.appendRecord(new StateRecord.RegisterTransaction(request.registration()));
+    // The record's commit confirms the leadership.
+    log.runAfterCommit(() -> handleRequest(request, true));
   }
 
   private void readDecision(TransactionRequest request, boolean epochOpen, boolean confirmed) {

@@ -7,6 +7,8 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
@@ -38,7 +40,7 @@ sealed interface TransactionRequest {
   /**
    * Commits the transaction, unless it is decided.
    *
-   * @param awaitsInquiry whether a partition must first show that the transaction has a record
+   * @param awaitsInquiry whether the transaction must first be known to have a write
    */
   record Commit(
       Requester requester,
@@ -94,6 +96,30 @@ sealed interface TransactionRequest {
     }
   }
 
+  /** Logs {@code registration} if its epoch is tracked and its transaction is undecided. */
+  record Register(Requester requester, TransactionRegistration registration)
+      implements TransactionRequest {
+    @Override
+    public TransactionId id() {
+      return registration.transactionId();
+    }
+
+    @Override
+    public int[] participantGroupIds() {
+      return new int[0];
+    }
+
+    @Override
+    public boolean hasValidArguments(int shardCount) {
+      return true;
+    }
+
+    @Override
+    public @Nullable Operation getRequiredOperation() {
+      return null;
+    }
+  }
+
   static TransactionRequest fromMessage(Connection connection, CommitTransaction message) {
     return fromCommit(connection, message, null);
   }
@@ -141,8 +167,14 @@ sealed interface TransactionRequest {
   }
 
   static TransactionRequest fromMessage(Connection connection, VerifyTransaction message) {
-    return new Query(
-        new Requester.Verifier(connection, message.requestId()), message.transactionId());
+    return new Register(
+        new Requester.Verifier(connection, message.requestId()),
+        new TransactionRegistration(message.transactionId(), /* hasWrites= */ true, new int[0], 0));
+  }
+
+  static TransactionRequest fromMessage(Connection connection, RegisterTransaction message) {
+    return new Register(
+        new Requester.Registrant(connection, message.requestId()), message.registration());
   }
 
   /** Returns why this request is invalid in any state, or NONE. */

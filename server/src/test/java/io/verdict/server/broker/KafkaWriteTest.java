@@ -258,7 +258,13 @@ class KafkaWriteTest {
 
   private Result appendBatch(byte[] batch) {
     return callWriter(
-        callback -> getWriteHandler().appendKafkaBatch(GROUP_ID, batch, recoversFromGap, callback));
+        callback ->
+            getWriteHandler()
+                .appendKafkaBatch(
+                    GROUP_ID,
+                    batch,
+                    new SequenceRules(!recoversFromGap, /* hasUniqueSequences= */ false),
+                    callback));
   }
 
   private Result appendTransactional(int transactionSequence, int sequence, String value) {
@@ -271,7 +277,13 @@ class KafkaWriteTest {
         callback ->
             getWriteHandler()
                 .appendKafkaTransactionalBatch(
-                    GROUP_ID, id, 60_000, Peer.ANONYMOUS, batch, callback));
+                    GROUP_ID,
+                    id,
+                    60_000,
+                    Peer.ANONYMOUS,
+                    batch,
+                    onResult -> onResult.accept(ErrorCode.NONE),
+                    callback));
   }
 
   private WriteHandler getWriteHandler() {

@@ -9,7 +9,9 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.RecordBatches;
+import io.verdict.server.broker.SequenceRules;
 import io.verdict.server.broker.WriteCallback;
+import io.verdict.server.broker.WriteRegistrar;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
@@ -34,12 +36,18 @@ import org.jspecify.annotations.Nullable;
 /** Appends the batches of plain, idempotent and transactional producers on a majority. */
 final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
+  private static final Result ABORTABLE_GAP =
+      new Result(Errors.TRANSACTION_ABORTABLE, "An earlier batch is missing");
 
   private final KafkaLoop loop;
 
   private record Result(Errors error, @Nullable String message, long baseOffset, long startOffset) {
     Result(Errors error, @Nullable String message) {
       this(error, message, -1, -1);
+    }
+
+    boolean isGap() {
+      return error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || equals(ABORTABLE_GAP);
     }
   }
 
@@ -49,7 +57,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       byte[] batch,
       @Nullable TransactionId transactionId,
       String principal,
-      boolean isJavaClient,
+      SequenceRules rules,
       boolean isProtocolV1) {}
 
   ProduceHandler(KafkaLoop loop) {
@@ -58,6 +66,9 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
 
   @Override
   public void handleRequest(KafkaRequest request, ProduceRequestData data) {
+    KafkaConnection connection = request.getConnection();
+    BatchPipelines pipelines =
+        connection.getAttachment(BatchPipelines.class, () -> new BatchPipelines(connection::close));
     ProduceResponseData response = new ProduceResponseData();
     PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));
     for (TopicProduceData topic : data.topicData()) {
@@ -70,27 +81,52 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         topicResponse.partitionResponses().add(target);
         PartitionKey key = new PartitionKey(topic.name(), topic.topicId(), partition.index());
         int groupId = key.findGroupId(loop.getMetadata());
-        Consumer<Result> callback =
-            pending.addPart(result -> copyResult(result, groupId, target, response, request));
         byte[] batch = copyBatch(partition);
+        BatchPipelines.Batch pipelined = pipelines.addBatch(key, batch);
+        Consumer<Result> callback =
+            pending.addPart(
+                result ->
+                    copyResult(
+                        completeBatch(pipelined, result), groupId, target, response, request));
+        // The Java client answers a gap with a new epoch, so it never needs to skip sequences.
+        SequenceRules rules =
+            new SequenceRules(
+                /* maySkipSequences= */ !connection.isJavaClient()
+                    && pipelined != null
+                    && !pipelined.hasPredecessorInDoubt(),
+                /* hasUniqueSequences= */ connection.isJavaClient() || connection.isLibrdkafka());
         Result refusal = findRefusal(request, data, key, groupId, batch);
         if (refusal != null) {
           callback.accept(refusal);
         } else if (!RecordBatches.isTransactional(batch)) {
-          submitBatch(request, groupId, batch, null, callback);
+          submitBatch(request, groupId, batch, rules, null, callback);
         } else if (request.isProtocolV1Write()) {
-          submitToCurrentTransaction(request, groupId, batch, callback);
+          submitToCurrentTransaction(request, groupId, batch, rules, callback);
         } else {
           submitBatch(
               request,
               groupId,
               batch,
+              rules,
               getTransactionId(batch, RecordBatches.getProducerEpoch(batch)),
               callback);
         }
       }
     }
     pending.completePart();
+  }
+
+  /** Returns the answer to a batch. A gap behind a batch in doubt closes when that is retried. */
+  private static Result completeBatch(BatchPipelines.@Nullable Batch batch, Result result) {
+    if (batch == null) {
+      return result;
+    }
+    Result answer =
+        result.isGap() && batch.hasPredecessorInDoubt()
+            ? new Result(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch must be retried first")
+            : result;
+    batch.recordResult(answer.error());
+    return answer;
   }
 
   private static byte[] copyBatch(PartitionProduceData partition) {
@@ -144,7 +180,11 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
    * delayed copy as a duplicate. Only a recreated partition would not.
    */
   private void submitToCurrentTransaction(
-      KafkaRequest request, int groupId, byte[] batch, Consumer<Result> callback) {
+      KafkaRequest request,
+      int groupId,
+      byte[] batch,
+      SequenceRules rules,
+      Consumer<Result> callback) {
     loop.currentTransactions.readTransaction(
         getProducer(batch),
         current -> {
@@ -166,13 +206,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
                 request,
                 groupId,
                 batch,
+                rules,
                 getTransactionId(batch, current.sequence()),
                 result ->
                     callback.accept(
                         // librdkafka treats a gap, which a recreated topic causes, as fatal.
                         result.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-                            ? new Result(
-                                Errors.TRANSACTION_ABORTABLE, "An earlier batch is missing")
+                            ? ABORTABLE_GAP
                             : result));
           }
         });
@@ -182,17 +222,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       KafkaRequest request,
       int groupId,
       byte[] batch,
+      SequenceRules rules,
       @Nullable TransactionId id,
       Consumer<Result> callback) {
     KafkaConnection connection = request.getConnection();
     Write write =
         new Write(
-            groupId,
-            batch,
-            id,
-            connection.getPrincipal(),
-            connection.isJavaClient(),
-            request.isProtocolV1Write());
+            groupId, batch, id, connection.getPrincipal(), rules, request.isProtocolV1Write());
     loop.callGroupLoop(groupId, (owner, reply) -> appendBatch(owner, write, reply), callback);
   }
 
@@ -208,36 +244,34 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         (error, baseOffset) -> {
           Partition partition = broker.getPartition(groupId);
           long startOffset = partition == null ? -1 : partition.getLogStartOffset();
+          // Clients take this error for a success without an offset.
+          Errors success =
+              baseOffset == WriteCallback.UNKNOWN_OFFSET
+                  ? Errors.DUPLICATE_SEQUENCE_NUMBER
+                  : Errors.NONE;
           callback.accept(
               error == ErrorCode.NONE
-                  ? new Result(Errors.NONE, null, baseOffset, startOffset)
+                  ? new Result(success, null, baseOffset, startOffset)
                   : convertError(owner, groupId, batch, error));
         };
     TransactionId id = write.transactionId();
     if (id == null) {
-      broker
-          .getWriteHandler()
-          .appendKafkaBatch(groupId, batch, /* recoversFromGap= */ write.isJavaClient(), onWrite);
-    } else if (write.isProtocolV1()) {
+      broker.getWriteHandler().appendKafkaBatch(groupId, batch, write.rules(), onWrite);
+      return;
+    }
+    int timeoutMillis = getProducer(batch).getTimeoutMillis();
+    WriteRegistrar registrar =
+        onResult -> owner.shards.registerWrite(id, groupId, timeoutMillis, onResult);
+    if (write.isProtocolV1()) {
       broker
           .getWriteHandler()
           .appendKafkaV1TransactionalBatch(
-              groupId,
-              id,
-              getProducer(batch).getTimeoutMillis(),
-              write.principal(),
-              batch,
-              onWrite);
+              groupId, id, timeoutMillis, write.principal(), batch, registrar, onWrite);
     } else if (owner.shards.hasQuorum(id.shard())) {
       broker
           .getWriteHandler()
           .appendKafkaTransactionalBatch(
-              groupId,
-              id,
-              getProducer(batch).getTimeoutMillis(),
-              write.principal(),
-              batch,
-              onWrite);
+              groupId, id, timeoutMillis, write.principal(), batch, registrar, onWrite);
     } else if (Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
         != Errors.NONE) {
       // This broker may be the isolated one, and only this error makes a client look elsewhere.
@@ -270,6 +304,11 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           isTransactional
               ? new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended")
               : new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
+      // Fatal, since the Java client would report any other error as an abortable commit.
+      case CONFLICT ->
+          new Result(
+              Errors.INVALID_PRODUCER_ID_MAPPING,
+              "The transaction has committed without this batch");
       case OUT_OF_ORDER_WRITE -> new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
       case INVALID_REQUEST -> convertInvalidBatch(owner.getPartition(groupId), batch);
       default -> new Result(Errors.UNKNOWN_SERVER_ERROR, error.name());

@@ -1,6 +1,8 @@
 package io.verdict.server.kafka.produce;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.Decision;
@@ -22,13 +24,14 @@ import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartiti
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates librdkafka's transactions, whose requests do not name their transaction. An add
- * request writes nothing, but binds its connection to the shard's current transaction, and EndTxn
- * decides that one. See journal/kafka-transactions-v1.md.
+ * request binds its connection to the shard's current transaction, and EndTxn decides that one. See
+ * journal/kafka-transactions-v1.md.
  *
  * <p>It relies on three properties of librdkafka: it has one connection to its coordinator at a
  * time, it commits only after every write was acknowledged, and it answers UNKNOWN_PRODUCER_ID to
@@ -117,9 +120,32 @@ final class TransactionV1Handler {
           current -> {
             getState(request).binding =
                 new Binding(kafkaProducerId, current, /* isExact= */ true, getNowNanos());
-            reply.accept(Errors.NONE);
+            if (request.getHeader().apiKey() == ApiKeys.ADD_OFFSETS_TO_TXN
+                && current.isOpen()
+                && !current.hasBegun()) {
+              registerTransaction(kafkaProducerId, current, reply);
+            } else {
+              reply.accept(Errors.NONE);
+            }
           });
     }
+  }
+
+  /**
+   * An application can commit although its offsets were not written. Such a transaction must not
+   * count as unused, or the next one would get its sequence, and with it its delayed commit.
+   */
+  private void registerTransaction(
+      long kafkaProducerId, CurrentTransaction current, Consumer<Errors> reply) {
+    loop.shards.registerTransaction(
+        new TransactionRegistration(
+            getTransactionId(kafkaProducerId, current),
+            /* hasWrites= */ false,
+            new int[0],
+            KafkaProducerId.decodeId(kafkaProducerId).getTimeoutMillis()),
+        error ->
+            reply.accept(
+                error == ErrorCode.NO_QUORUM ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.NONE));
   }
 
   void endTransaction(KafkaRequest request, EndTxnRequestData data) {
@@ -150,10 +176,7 @@ final class TransactionV1Handler {
           boolean isExact = current.hasBegun() || current.sequence() == 0;
           Binding binding = new Binding(data.producerId(), current, isExact, getNowNanos());
           if (current.isOpen() && data.committed()) {
-            // This request may be older than the transaction, but its repetition is not. If the
-            // client's transaction has already committed, the repetition commits an empty one.
-            getState(request).binding = binding;
-            sendResult(request, Errors.CONCURRENT_TRANSACTIONS);
+            commitUnboundTransaction(request, binding);
           } else if (isExact) {
             // A delayed abort is harmless, since the client commits nothing more in its epoch.
             decideTransaction(request, data, binding);
@@ -163,6 +186,34 @@ final class TransactionV1Handler {
             sendResult(request, current.sequence() < 0 ? Errors.PRODUCER_FENCED : OUTCOME_UNKNOWN);
           }
         });
+  }
+
+  /**
+   * If the current transaction is unused, the client is repeating the previous one's commit.
+   * Nothing is logged for that, so the shard's sequences stay equal to the client's count.
+   */
+  private void commitUnboundTransaction(KafkaRequest request, Binding binding) {
+    if (binding.isExact()) {
+      requireRepetition(request, binding);
+      return;
+    }
+    loop.shards.getTransactionUsage(
+        getTransactionId(binding.kafkaProducerId(), binding.transaction()),
+        usage -> {
+          if (usage == null) {
+            sendResult(request, Errors.COORDINATOR_NOT_AVAILABLE);
+          } else if (usage.isUnused()) {
+            sendResult(request, Errors.NONE);
+          } else {
+            requireRepetition(request, binding);
+          }
+        });
+  }
+
+  /** A commit request may be older than the bound transaction, but its repetition is not. */
+  private static void requireRepetition(KafkaRequest request, Binding binding) {
+    getState(request).binding = binding;
+    sendResult(request, Errors.CONCURRENT_TRANSACTIONS);
   }
 
   /**
@@ -183,9 +234,7 @@ final class TransactionV1Handler {
   }
 
   private void decideTransaction(KafkaRequest request, EndTxnRequestData data, Binding binding) {
-    TransactionId id =
-        KafkaProducerId.decodeId(data.producerId())
-            .toTransactionId(binding.transaction().sequence(), loop.shards.getShardCount());
+    TransactionId id = getTransactionId(data.producerId(), binding.transaction());
     Consumer<@Nullable TransactionStatus> callback =
         status -> reportDecision(request, data, binding, status);
     if (!binding.transaction().isOpen()) {
@@ -242,6 +291,11 @@ final class TransactionV1Handler {
             onError.accept(error);
           }
         });
+  }
+
+  private TransactionId getTransactionId(long kafkaProducerId, CurrentTransaction transaction) {
+    return KafkaProducerId.decodeId(kafkaProducerId)
+        .toTransactionId(transaction.sequence(), loop.shards.getShardCount());
   }
 
   private static @Nullable Binding findBinding(KafkaRequest request, long kafkaProducerId) {

@@ -2,11 +2,6 @@ package io.verdict.server.kafka.transaction;
 
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.net.EventLoop;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +10,19 @@ import org.jspecify.annotations.Nullable;
  * flight, so its pipelined batches keep their order.
  */
 public final class CurrentTransactionReader {
-  private final EventLoop loop;
-  private final ShardClient shards;
-
-  /** The callbacks of the next read, for each producer with a scheduled or running read. */
-  private final Map<KafkaProducerId, List<Consumer<@Nullable CurrentTransaction>>> queuedCallbacks =
-      new HashMap<>();
+  private final RequestBatcher<KafkaProducerId, Consumer<@Nullable CurrentTransaction>> reads;
 
   public CurrentTransactionReader(EventLoop loop, ShardClient shards) {
-    this.loop = loop;
-    this.shards = shards;
+    reads =
+        new RequestBatcher<>(
+            loop,
+            (producer, callbacks, onComplete) ->
+                shards.getCurrentTransaction(
+                    producer,
+                    current -> {
+                      callbacks.forEach(callback -> callback.accept(current));
+                      onComplete.run();
+                    }));
   }
 
   /**
@@ -32,24 +30,6 @@ public final class CurrentTransactionReader {
    */
   public void readTransaction(
       KafkaProducerId producer, Consumer<@Nullable CurrentTransaction> callback) {
-    if (!queuedCallbacks.containsKey(producer)) {
-      loop.runBeforeFlush(() -> startRead(producer));
-    }
-    queuedCallbacks.computeIfAbsent(producer, key -> new ArrayList<>()).add(callback);
-  }
-
-  private void startRead(KafkaProducerId producer) {
-    List<Consumer<@Nullable CurrentTransaction>> callbacks =
-        Objects.requireNonNull(queuedCallbacks.remove(producer));
-    if (callbacks.isEmpty()) {
-      return;
-    }
-    queuedCallbacks.put(producer, new ArrayList<>());
-    shards.getCurrentTransaction(
-        producer,
-        current -> {
-          callbacks.forEach(callback -> callback.accept(current));
-          startRead(producer);
-        });
+    reads.addCall(producer, callback);
   }
 }

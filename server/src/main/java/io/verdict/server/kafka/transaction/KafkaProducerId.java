@@ -2,6 +2,7 @@ package io.verdict.server.kafka.transaction;
 
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
+import io.verdict.protocol.transaction.KafkaIdLayout;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
@@ -16,9 +17,6 @@ import java.util.stream.IntStream;
  * @param epoch the state log's epoch
  */
 public record KafkaProducerId(long producerId, int epoch, int timeoutSeconds) {
-  private static final int TIMEOUT_BITS = 10;
-  private static final int EPOCH_BITS = 21;
-  private static final int PRODUCER_ID_BITS = 32;
 
   /** The timeouts that an id can hold, in ascending order. The id contains the index. */
   private static final int[] TIMEOUTS_SECONDS =
@@ -41,20 +39,20 @@ public record KafkaProducerId(long producerId, int epoch, int timeoutSeconds) {
 
   /** Accepts any value. One that was never issued fails the check of its producer. */
   public static KafkaProducerId decodeId(long value) {
-    int timeoutIndex = (int) value & ((1 << TIMEOUT_BITS) - 1);
+    int timeoutIndex = (int) value & KafkaIdLayout.MAX_TIMEOUT_INDEX;
     return new KafkaProducerId(
-        value >> (EPOCH_BITS + TIMEOUT_BITS),
-        (int) (value >> TIMEOUT_BITS) & ((1 << EPOCH_BITS) - 1),
+        value >> (KafkaIdLayout.EPOCH_BITS + KafkaIdLayout.TIMEOUT_BITS),
+        (int) (value >> KafkaIdLayout.TIMEOUT_BITS) & KafkaIdLayout.MAX_EPOCH,
         TIMEOUTS_SECONDS[Math.min(timeoutIndex, TIMEOUTS_SECONDS.length - 1)]);
   }
 
   public boolean isEncodable() {
-    return producerId >>> PRODUCER_ID_BITS == 0 && epoch >>> EPOCH_BITS == 0;
+    return KafkaIdLayout.isEncodable(producerId, epoch);
   }
 
   public long encodeId() {
-    return (producerId << EPOCH_BITS | epoch) << TIMEOUT_BITS
-        | Arrays.binarySearch(TIMEOUTS_SECONDS, timeoutSeconds);
+    return KafkaIdLayout.encodeId(
+        producerId, epoch, Arrays.binarySearch(TIMEOUTS_SECONDS, timeoutSeconds));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.verdict.server.kafka.transaction;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
@@ -10,11 +11,17 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
+import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
@@ -47,7 +54,10 @@ public final class ShardClient {
   /** Keyed by what a response has in common with its request. */
   private final RequestTable<Object, ArrayDeque<Waiter>> requests;
 
+  private final RequestBatcher<TransactionId, PendingWrite> writes;
   private int pendingCount;
+
+  private record PendingWrite(int groupId, int timeoutMillis, Consumer<ErrorCode> callback) {}
 
   private record RequestKey(Class<?> responseType, long requestId) {}
 
@@ -81,7 +91,25 @@ public final class ShardClient {
                 new RequestKey(CurrentTransaction.class, response.requestId()),
                 response.error(),
                 response));
-    requests = RequestTable.createForLeaders(loop, cluster);
+    dispatcher.register(
+        RegistrationResult.class,
+        (connection, response) ->
+            handleResponse(
+                new RequestKey(RegistrationResult.class, response.requestId()),
+                response.error(),
+                response));
+    dispatcher.register(
+        TransactionUsage.class,
+        (connection, response) ->
+            handleResponse(
+                new RequestKey(TransactionUsage.class, response.requestId()),
+                response.error(),
+                response));
+    requests =
+        new RequestTable<>(
+            RetryScheduler.followCluster(loop, cluster, RetryScheduler.Backoff.DEFAULT),
+            (request, cause) -> sendRequest(request.getGroupId(), request.message, dispatcher));
+    writes = new RequestBatcher<>(loop, this::registerWrites);
     loop.scheduleRepeating(cluster.getTiming().getRoundTripNanos(), this::expireWaiters);
   }
 
@@ -110,6 +138,50 @@ public final class ShardClient {
         id.shard(),
         new CommitEvenIfEmpty(id),
         response -> callback.accept((TransactionStatus) response));
+  }
+
+  /**
+   * Registers a write to {@code groupId}. Reports the error of a {@link RegistrationResult} that is
+   * at least as recent as this call, or NO_QUORUM. A transaction's callbacks run in call order.
+   */
+  public void registerWrite(
+      TransactionId id, int groupId, int timeoutMillis, Consumer<ErrorCode> callback) {
+    writes.addCall(id, new PendingWrite(groupId, timeoutMillis, callback));
+  }
+
+  private void registerWrites(TransactionId id, List<PendingWrite> batch, Runnable onComplete) {
+    int[] groupIds = batch.stream().mapToInt(PendingWrite::groupId).distinct().toArray();
+    registerTransaction(
+        new TransactionRegistration(
+            id, /* hasWrites= */ true, groupIds, batch.get(0).timeoutMillis()),
+        error -> {
+          batch.forEach(write -> write.callback().accept(error));
+          onComplete.run();
+        });
+  }
+
+  /** Reports the error of the {@link RegistrationResult}, or NO_QUORUM if none arrives in time. */
+  public void registerTransaction(
+      TransactionRegistration registration, Consumer<ErrorCode> callback) {
+    long requestId = loop.getRandom().nextLong();
+    addRequest(
+        new RequestKey(RegistrationResult.class, requestId),
+        registration.transactionId().shard(),
+        new RegisterTransaction(requestId, registration),
+        response ->
+            callback.accept(
+                response instanceof RegistrationResult result
+                    ? result.error()
+                    : ErrorCode.NO_QUORUM));
+  }
+
+  public void getTransactionUsage(TransactionId id, Consumer<@Nullable TransactionUsage> callback) {
+    long requestId = loop.getRandom().nextLong();
+    addRequest(
+        new RequestKey(TransactionUsage.class, requestId),
+        id.shard(),
+        new GetTransactionUsage(requestId, id),
+        response -> callback.accept((TransactionUsage) response));
   }
 
   void getCurrentTransaction(
@@ -182,6 +254,30 @@ public final class ShardClient {
             callback));
     pendingCount++;
     requests.addRequest(key, GroupIds.getShardGroupId(shard), message, waiters);
+  }
+
+  /**
+   * A leader of an earlier release tracks no epoch, so its answers about registrations are known.
+   */
+  private boolean sendRequest(int groupId, Message message, MessageDispatcher dispatcher) {
+    Message untrackedAnswer;
+    if (message instanceof RegisterTransaction request) {
+      untrackedAnswer = new RegistrationResult(request.requestId(), ErrorCode.NONE);
+    } else if (message instanceof GetTransactionUsage request) {
+      untrackedAnswer = new TransactionUsage(request.requestId(), ErrorCode.NONE, false);
+    } else {
+      return cluster.sendToLeader(groupId, message);
+    }
+    Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
+    if (connection == null || !connection.isOpen()) {
+      return false;
+    }
+    if (connection.supportsVersion(Versions.V3)) {
+      connection.send(message);
+    } else {
+      loop.execute(() -> dispatcher.onMessage(connection, untrackedAnswer));
+    }
+    return true;
   }
 
   private void handleResponse(Object key, ErrorCode error, Message response) {

@@ -1,0 +1,134 @@
+package io.verdict.server.coordinator;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
+import io.verdict.protocol.transaction.TransactionId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The undecided transactions of Kafka producers, as the shard's log records them. A broker
+ * registers each write before it appends it. So in a tracked epoch, a transaction without a
+ * registration has no record, which the silence of its partitions could never prove.
+ */
+final class TransactionRegistry {
+  /** A Kafka client has one undecided transaction at a time. */
+  private static final int MAX_TRANSACTIONS_PER_EPOCH = 64;
+
+  /** Bounds the transactions plus their partitions. */
+  private static final int MAX_ITEM_COUNT = 1 << 20;
+
+  /** Has a key for each tracked epoch. */
+  private final Long2ObjectHashMap<List<TransactionRegistration>> registrationsByProducerId =
+      new Long2ObjectHashMap<>();
+
+  private int itemCount;
+
+  /** The stored form. */
+  record Image(long[] trackedProducerIds, List<TransactionRegistration> registrations) {
+    static final Image EMPTY = new Image(new long[0], List.of());
+  }
+
+  TransactionRegistry(Image image) {
+    Arrays.stream(image.trackedProducerIds()).forEach(this::trackEpoch);
+    image.registrations().forEach(this::addRegistration);
+  }
+
+  boolean isEmpty() {
+    return registrationsByProducerId.isEmpty();
+  }
+
+  /** Returns whether the producer's open epoch has registered every write since it opened. */
+  boolean isTracked(long producerId) {
+    return registrationsByProducerId.containsKey(producerId);
+  }
+
+  List<TransactionRegistration> getRegistrations(long producerId) {
+    return Objects.requireNonNullElse(registrationsByProducerId.get(producerId), List.of());
+  }
+
+  @Nullable TransactionRegistration findRegistration(TransactionId id) {
+    for (TransactionRegistration registration : getRegistrations(id.producerId())) {
+      if (registration.transactionId().equals(id)) {
+        return registration;
+      }
+    }
+    return null;
+  }
+
+  boolean hasWrites(TransactionId id) {
+    TransactionRegistration registration = findRegistration(id);
+    return registration != null && registration.hasWrites();
+  }
+
+  /** Returns whether {@code added} belongs to a tracked epoch, and states anything new. */
+  boolean lacksRegistration(TransactionRegistration added) {
+    TransactionRegistration known = findRegistration(added.transactionId());
+    return known == null
+        ? isTracked(added.transactionId().producerId())
+        : (added.hasWrites() && !known.hasWrites())
+            || Arrays.stream(added.groupIds())
+                .anyMatch(groupId -> Arrays.binarySearch(known.groupIds(), groupId) < 0);
+  }
+
+  /** Returns why no further registration of {@code id} may be logged, or NONE. */
+  ErrorCode getCapacityError(TransactionId id) {
+    if (getRegistrations(id.producerId()).size() >= MAX_TRANSACTIONS_PER_EPOCH) {
+      return ErrorCode.LIMIT_EXCEEDED;
+    }
+    return itemCount < MAX_ITEM_COUNT ? ErrorCode.NONE : ErrorCode.OVERLOADED;
+  }
+
+  void trackEpoch(long producerId) {
+    registrationsByProducerId.put(producerId, new ArrayList<>(1));
+  }
+
+  void removeEpoch(long producerId) {
+    getRegistrations(producerId).forEach(removed -> itemCount -= countItems(removed));
+    registrationsByProducerId.remove(producerId);
+  }
+
+  /** Requires a tracked epoch. */
+  void addRegistration(TransactionRegistration added) {
+    TransactionId id = added.transactionId();
+    TransactionRegistration known = Objects.requireNonNullElse(findRegistration(id), added);
+    TransactionRegistration merged =
+        new TransactionRegistration(
+            id,
+            known.hasWrites() || added.hasWrites(),
+            Arrays.stream(Ints.concat(known.groupIds(), added.groupIds()))
+                .sorted()
+                .distinct()
+                .toArray(),
+            Math.max(known.timeoutMillis(), added.timeoutMillis()));
+    removeTransaction(id);
+    getRegistrations(id.producerId()).add(merged);
+    itemCount += countItems(merged);
+  }
+
+  void removeTransaction(TransactionId id) {
+    TransactionRegistration removed = findRegistration(id);
+    if (removed != null) {
+      getRegistrations(id.producerId()).remove(removed);
+      itemCount -= countItems(removed);
+    }
+  }
+
+  Image createImage() {
+    long[] producerIds = Longs.toArray(registrationsByProducerId.keySet());
+    Arrays.sort(producerIds);
+    return new Image(
+        producerIds,
+        Arrays.stream(producerIds).mapToObj(this::getRegistrations).flatMap(List::stream).toList());
+  }
+
+  private static int countItems(TransactionRegistration registration) {
+    return 1 + registration.groupIds().length;
+  }
+}

@@ -1,0 +1,81 @@
+package io.verdict.server.kafka.produce;
+
+import io.verdict.server.broker.BatchSequence;
+import io.verdict.server.kafka.connection.ConnectionAttachment;
+import io.verdict.server.kafka.connection.PartitionKey;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which of one connection's batches follow a batch that is unanswered or will be retried.
+ * librdkafka takes such a batch's success as proof that its predecessors are stored, and its
+ * sequence error as proof that they are not. So it must get neither answer across a gap.
+ *
+ * <p>A client resends from its oldest unacknowledged batch. So a sequence that does not advance
+ * starts a new pipeline, and a real gap is reported after one retry.
+ */
+final class BatchPipelines implements ConnectionAttachment {
+  private static final int MAX_PIPELINE_COUNT = 10_000;
+  private static final int MAX_TOPIC_NAME_LENGTH = 249;
+
+  private final Runnable closeConnection;
+
+  /** The last batch of each pipeline, while that batch is in doubt. */
+  private final Map<PipelineKey, Batch> lastBatches =
+      new TreeMap<>(
+          Comparator.comparingLong(PipelineKey::producerId).thenComparing(PipelineKey::partition));
+
+  private record PipelineKey(long producerId, PartitionKey partition) {}
+
+  /** A batch of an idempotent or transactional producer. */
+  final class Batch {
+    private final PipelineKey key;
+    private final BatchSequence sequence;
+    private @Nullable Batch predecessor;
+    private boolean isInDoubt = true;
+
+    private Batch(PipelineKey key, BatchSequence sequence) {
+      this.key = key;
+      this.sequence = sequence;
+    }
+
+    boolean hasPredecessorInDoubt() {
+      return predecessor != null && predecessor.isInDoubt;
+    }
+
+    void recordResult(Errors error) {
+      boolean isStored = error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER;
+      isInDoubt =
+          !isStored && (error.exception() instanceof RetriableException || hasPredecessorInDoubt());
+      predecessor = null;
+      if (!isInDoubt) {
+        lastBatches.remove(key, this);
+      } else if (lastBatches.size() > MAX_PIPELINE_COUNT) {
+        // Forgetting a refusal is safe only together with the batches that follow it.
+        closeConnection.run();
+      }
+    }
+  }
+
+  BatchPipelines(Runnable closeConnection) {
+    this.closeConnection = closeConnection;
+  }
+
+  /** Returns null for a batch that has no sequence, or whose topic cannot exist. */
+  @Nullable Batch addBatch(PartitionKey partition, byte[] records) {
+    BatchSequence sequence = BatchSequence.fromBatch(records);
+    if (sequence == null || partition.topicName().length() > MAX_TOPIC_NAME_LENGTH) {
+      return null;
+    }
+    Batch batch = new Batch(new PipelineKey(sequence.producerId(), partition), sequence);
+    Batch previous = lastBatches.put(batch.key, batch);
+    if (previous != null && sequence.isAfter(previous.sequence)) {
+      batch.predecessor = previous;
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,169 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.server.broker.BrokerConfig;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.node.ComponentConfigs;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No answer makes idempotent librdkafka lose a batch, or write it again under a new epoch. */
+class IdempotentSequenceTest {
+  private static final TopicPartition PARTITION = new TopicPartition("payments", 0);
+
+  private final Scenario scenario = Scenario.startCluster(createPlan());
+  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+  private int groupId;
+  private long producerId = 5;
+
+  @BeforeEach
+  void createTopic() {
+    scenario.performOperation(Topics.createOperation(PARTITION.topic(), 1));
+    groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
+  }
+
+  @Test
+  void gapBehindARefusedBatchIsRetriable() {
+    SimulatedNode leader = refuseBatchAndChangeLeader(0);
+
+    assertThat(sendBatch(leader, 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(leader, 2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(leader, 1))
+        .as("a gap before the oldest batch")
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "6, 0"})
+  void unknownProducerDoesNotOvertakeItsRefusedBatch(long unknownId, int sequence) {
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    scenario.runFor(ofSeconds(150));
+    producerId = unknownId;
+    SimulatedNode leader = refuseBatchAndChangeLeader(sequence);
+
+    assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(leader, sequence)).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void deposedLeaderReportsNoGap() {
+    SimulatedNode deposed = getLeader();
+    assertThat(sendBatch(deposed, 0)).isEqualTo(Errors.NONE);
+    scenario.network.partitionHosts(
+        List.of(deposed.getHost()),
+        scenario.cluster.nodes.stream()
+            .filter(node -> !node.equals(deposed))
+            .map(SimulatedNode::getHost)
+            .toList());
+    assertThat(sendBatch(awaitSuccessor(deposed), 1)).isEqualTo(Errors.NONE);
+
+    assertThat(sendBatch(deposed, 2)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void retryOfADeletedBatchSucceeds() {
+    configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
+    Partition partition = getLeader().findPartition(groupId);
+    scenario.waitUntil(ofSeconds(50), () -> partition.getLogStartOffset() == 2);
+
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
+    assertThat(partition.getLogEndOffset()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "max.message.bytes, 1024, MESSAGE_TOO_LARGE",
+    "cleanup.policy, compact, INVALID_RECORD"
+  })
+  void retryIsExemptFromAChangedSetting(String name, String value, Errors expected) {
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    configureTopic(Map.of(name, value));
+
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(expected);
+  }
+
+  private void configureTopic(Map<String, String> settings) {
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(PARTITION.topic(), settings, List.of()));
+  }
+
+  /** Returns a new leader that refused the batch with {@code sequence} as a follower. */
+  private SimulatedNode refuseBatchAndChangeLeader(int sequence) {
+    SimulatedNode previous = getLeader();
+    for (SimulatedNode broker : scenario.cluster.brokers) {
+      if (!broker.equals(previous)) {
+        assertThat(sendBatch(broker, sequence)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+      }
+    }
+    previous.killProcess();
+    return awaitSuccessor(previous);
+  }
+
+  private SimulatedNode awaitSuccessor(SimulatedNode previous) {
+    scenario.waitUntil(ofSeconds(10), () -> getLeader() != null && !getLeader().equals(previous));
+    return getLeader();
+  }
+
+  private SimulatedNode getLeader() {
+    return scenario.cluster.findLeader(groupId);
+  }
+
+  private Errors sendBatch(SimulatedNode node, int sequence) {
+    MemoryRecords records =
+        MemoryRecords.withIdempotentRecords(
+            Compression.NONE,
+            producerId,
+            (short) 0,
+            sequence,
+            new SimpleRecord(1, new byte[2_000]));
+    return client.callNode(node, KafkaRequests.createProduce(null, PARTITION, records));
+  }
+
+  /** Returns a cluster that forgets an idle producer after one to two minutes. */
+  private static ClusterPlan createPlan() {
+    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
+    BrokerConfig broker = defaults.broker();
+    BrokerConfig expiring =
+        new BrokerConfig(
+            broker.deferralDelayPercent(),
+            broker.blockingTimeout(),
+            /* producerRecheckInterval= */ ofSeconds(5),
+            /* idempotentProducerExpiration= */ ofSeconds(60),
+            broker.retentionCheckInterval(),
+            broker.chunkBytes(),
+            broker.maxProducers(),
+            broker.maxOpenTransactions(),
+            broker.maxPendingWrites(),
+            broker.maxWaitingBytes(),
+            broker.minRelayBrokerCount());
+    return new ClusterPlan(
+        3,
+        3,
+        0,
+        3,
+        1,
+        new ComponentConfigs(
+            defaults.storage(),
+            defaults.raft(),
+            defaults.controller(),
+            defaults.coordinator(),
+            expiring));
+  }
+}
