@@ -86,10 +86,13 @@ final class SnapshotDownload {
 
   void poll(long nowNanos) {
     LogStore store = host.getStore();
-    boolean lacksSpace = store.isDiskFull() && replica.getGroupId() != GroupIds.METADATA;
+    int groupId = replica.getGroupId();
+    // Only a shard's copy needs space. Any other snapshot is small, and frees the log that it
+    // replaces.
+    boolean lacksSpace =
+        store.isDiskFull() && groupId != GroupIds.METADATA && !GroupIds.isPartition(groupId);
     if (!writing && nowNanos >= retryNanos && !store.isBacklogged() && !lacksSpace) {
       retryNanos = nowNanos + host.getTiming().getFetchTimeoutNanos();
-      int groupId = replica.getGroupId();
       host.sendToNode(
           sourceId,
           groupId,

@@ -6,6 +6,7 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.broker.PartitionReader.TimestampOffset;
+import io.verdict.server.raft.Replica;
 import io.verdict.testkit.simulator.DiskOperation;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import java.time.Duration;
@@ -131,6 +132,25 @@ class RetentionTest {
     }
 
     assertThat(fixture.readValues()).hasSize(400);
+  }
+
+  @Test
+  void fullFollowerDeletesALogThatEndsInAnOpenTransaction() {
+    BrokerFixture fixture = new BrokerFixture(1, "orders", Map.of("retention.ms", "30000"));
+    Write write = new ScriptedProducer(fixture, 7, 0).writeValues(PADDING);
+    fixture.runForMillis(100);
+    BrokerProcess follower = fixture.nodes.get(2);
+    follower.disk.limitUsableBytes(256 << 10);
+    fixture.runForMillis(2_000);
+    Replica replica = follower.findPartition().getReplica();
+    long lastIndex = replica.getLastIndex();
+
+    fixture.shard.pushOutcome(write.transactionId(), true);
+    fixture.runForMillis(10_000);
+    assertThat(replica.getLastIndex()).isEqualTo(lastIndex);
+    fixture.runForMillis(60_000);
+
+    assertThat(replica.getLogReader().getBaseIndex()).isGreaterThan(lastIndex);
   }
 
   @Test

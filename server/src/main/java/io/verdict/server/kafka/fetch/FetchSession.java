@@ -176,8 +176,7 @@ final class FetchSession implements ConnectionAttachment {
     PendingFetch started = new PendingFetch(request, data, isFull);
     fetch = started;
     int waitMillis = Math.min(data.maxWaitMs(), MAX_WAIT_MILLIS);
-    if (accessChangeCount != loop.getMetadata().getAccess().getChangeCount()) {
-      accessChangeCount = loop.getMetadata().getAccess().getChangeCount();
+    if (pollAccessChange()) {
       unverifiedPartitions.addAll(partitions.values());
     }
     for (SessionPartition partition : unverifiedPartitions) {
@@ -236,6 +235,13 @@ final class FetchSession implements ConnectionAttachment {
     if (abandoned != null) {
       abandoned.request.completeRequest();
     }
+  }
+
+  /** Returns whether the ACLs have changed since the last call. */
+  private boolean pollAccessChange() {
+    long previousCount = accessChangeCount;
+    accessChangeCount = loop.getMetadata().getAccess().getChangeCount();
+    return accessChangeCount != previousCount;
   }
 
   private void verifyWatch(SessionPartition partition, KafkaRequest request) {
@@ -369,6 +375,9 @@ final class FetchSession implements ConnectionAttachment {
 
   private void completeFetchIfReady() {
     PendingFetch pending = fetch;
+    if (pending != null && pollAccessChange()) {
+      partitions.values().forEach(partition -> verifyWatch(partition, pending.request));
+    }
     if (pending == null || startingCount > 0) {
       return;
     }

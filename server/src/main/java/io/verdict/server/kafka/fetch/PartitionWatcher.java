@@ -2,10 +2,12 @@ package io.verdict.server.kafka.fetch;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.ReadResult;
 import io.verdict.server.kafka.common.Leadership;
+import io.verdict.server.kafka.common.MemoryBudget;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.fetch.PartitionWatch.Update;
 import java.nio.ByteBuffer;
@@ -27,13 +29,25 @@ final class PartitionWatcher {
   private static final EndTransactionMarker GAP_MARKER =
       new EndTransactionMarker(ControlRecordType.COMMIT, 0);
 
+  private static final int MAX_EXCESS_READ_BYTES_PER_NODE = 16 << 20;
   private static final ThrottledLog READ_FAILURES = new ThrottledLog(PartitionWatcher.class);
 
   private final KafkaLoop loop;
   private final Int2ObjectHashMap<Set<PartitionWatch>> watchesByGroup = new Int2ObjectHashMap<>();
 
+  /**
+   * The bytes by which the disk reads in progress may exceed their limits, since each returns at
+   * least one batch. It is separate, so that a stalled disk leaves memory for cached records.
+   */
+  private final MemoryBudget excessReadBudget;
+
+  /** The watches that wait for {@link #excessReadBudget}, oldest first. */
+  private final Set<PartitionWatch> queuedWatches = new LinkedHashSet<>();
+
   PartitionWatcher(KafkaLoop loop) {
     this.loop = loop;
+    excessReadBudget =
+        new MemoryBudget(MAX_EXCESS_READ_BYTES_PER_NODE / loop.getContext().loopCount(), null);
     Broker broker = loop.getBroker();
     if (broker != null) {
       broker.addListener(partition -> pollGroup(partition.getGroupId()));
@@ -65,6 +79,7 @@ final class PartitionWatcher {
 
   void cancelWatch(PartitionWatch watch) {
     watch.isCancelled = true;
+    queuedWatches.remove(watch);
     Set<PartitionWatch> watches = watchesByGroup.get(watch.groupId);
     if (watches != null && watches.remove(watch) && watches.isEmpty()) {
       watchesByGroup.remove(watch.groupId);
@@ -146,6 +161,15 @@ final class PartitionWatcher {
       return;
     }
     watch.isBlocked = true;
+    if (excessReadBudget.getAvailableBytes() <= 0) {
+      queuedWatches.add(watch);
+      return;
+    }
+    int maxBatchBytes =
+        Math.max(
+            partition.getTopicConfig().maxMessageBytes(), TopicConfig.DEFAULT.maxMessageBytes());
+    int excessBytes = Math.max(0, maxBatchBytes - maxBytes);
+    excessReadBudget.reserveBytes(excessBytes);
     watch.budget.reserveBytes(maxBytes);
     partition
         .getReader()
@@ -153,13 +177,23 @@ final class PartitionWatcher {
             watch.nextOffset,
             maxBytes,
             result -> {
+              excessReadBudget.releaseBytes(excessBytes);
               watch.budget.releaseBytes(maxBytes);
               watch.isBlocked = false;
               if (!watch.isCancelled) {
                 completeRead(watch, partition, result);
-                pollWatch(watch);
               }
+              resumeQueuedWatches();
+              pollWatch(watch);
             });
+  }
+
+  private void resumeQueuedWatches() {
+    while (!queuedWatches.isEmpty() && excessReadBudget.getAvailableBytes() > 0) {
+      PartitionWatch watch = queuedWatches.iterator().next();
+      queuedWatches.remove(watch);
+      resumeWatch(watch);
+    }
   }
 
   private void completeRead(PartitionWatch watch, Partition partition, ReadResult result) {

@@ -18,6 +18,7 @@ import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.server.node.NodeConfig.Role;
 import io.verdict.server.node.NodeEnvironment;
+import io.verdict.server.security.AccessPolicy;
 import io.verdict.testkit.simulator.SimulatedDisk;
 import io.verdict.testkit.simulator.SimulatedKeyValueStores;
 import io.verdict.testkit.simulator.SimulatedProcess;
@@ -43,20 +44,23 @@ final class FetchFixture {
   final SimulatedDisk disk = new SimulatedDisk(simulator);
   final EventLoop nodeLoop;
   final KafkaNode kafkaNode;
+  private final VerdictAdmin admin;
   private final VerdictProducer<byte[], byte[]> producer;
   private int nextKey;
 
   FetchFixture() {
+    this(AccessPolicy.UNRESTRICTED);
+  }
+
+  FetchFixture(AccessPolicy policy) {
     SimulatedProcess process = simulator.startProcess("node0", 1);
     nodeLoop = process.getLoops().get(0);
-    kafkaNode = startNode(process).getKafkaNode();
+    kafkaNode = startNode(process, policy).getKafkaNode();
     simulator.runFor(Duration.ofSeconds(5));
     EventLoop clientLoop = simulator.startProcess("client", 1).getLoops().get(0);
     Map<String, String> properties = Map.of("bootstrap.servers", "node0:9092");
-    awaitResult(
-        VerdictAdmin.open(properties, clientLoop)
-            .performOperationAsync(
-                new AdminOperation.CreateTopic(TOPIC, PARTITION_COUNT, 1, Map.of())));
+    admin = VerdictAdmin.open(properties, clientLoop);
+    performOperation(new AdminOperation.CreateTopic(TOPIC, PARTITION_COUNT, 1, Map.of()));
     producer =
         awaitResult(
             VerdictProducer.openAsync(
@@ -66,7 +70,7 @@ final class FetchFixture {
                 clientLoop));
   }
 
-  private Node startNode(SimulatedProcess process) {
+  private Node startNode(SimulatedProcess process, AccessPolicy policy) {
     process.attachDisk(disk);
     Address address = new Address("node0", 9092);
     NodeConfig config =
@@ -91,12 +95,16 @@ final class FetchFixture {
     nodeLoop.execute(
         () -> {
           try {
-            started.complete(Node.startNode(config, ComponentConfigs.DEFAULT, environment));
+            started.complete(Node.startNode(config, ComponentConfigs.DEFAULT, environment, policy));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         });
     return awaitResult(started);
+  }
+
+  void performOperation(AdminOperation operation) {
+    awaitResult(admin.performOperationAsync(operation));
   }
 
   Uuid getTopicId() {

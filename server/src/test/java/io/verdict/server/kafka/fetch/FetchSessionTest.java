@@ -2,12 +2,22 @@ package io.verdict.server.kafka.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.Operation;
+import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.security.AccessPolicy;
+import io.verdict.testkit.simulator.DiskOperation;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +81,65 @@ class FetchSessionTest {
     consumer.fetchRecords();
 
     assertThat(consumer.positions).containsEntry(1, 1L);
+  }
+
+  @Test
+  void boundsTheReadAheadOfBatchesAboveThePartitionLimit() {
+    int[] indexes = IntStream.range(0, FetchFixture.PARTITION_COUNT).toArray();
+    for (int index : indexes) {
+      fixture.commitRecords(index, 1, 900_000);
+    }
+    fixture.evictRecords();
+    fixture.limitResponseMemory(8 << 20);
+    List<SimulatedConsumer> consumers =
+        Stream.generate(() -> new SimulatedConsumer(fixture, indexes)).limit(10).toList();
+    fixture.disk.stallOperation(DiskOperation.FILE_READ, Duration.ofSeconds(1));
+    for (SimulatedConsumer consumer : consumers) {
+      consumer.partitionMaxBytes = 16 << 10;
+      consumer.maxWaitMillis = 0;
+    }
+
+    for (int count = 0; count < 30; count++) {
+      consumers.forEach(SimulatedConsumer::fetchRecords);
+      fixture.simulator.runFor(Duration.ofSeconds(2));
+      assertThat(fixture.kafkaNode.getResources().responseBudget.getAvailableBytes())
+          .isGreaterThan(-16 << 20);
+    }
+
+    assertThat(consumers)
+        .allSatisfy(consumer -> assertThat(consumer.positions.values()).containsOnly(1L));
+  }
+
+  @Test
+  void waitingFetchReturnsNoRecordsAfterItsAclIsRemoved() {
+    Set<String> superUsers = new HashSet<>(Set.of(Peer.ANONYMOUS));
+    FetchFixture secured = new FetchFixture(new AccessPolicy(true, superUsers));
+    Acl read = createAcl(Operation.READ, ResourceType.TOPIC, FetchFixture.TOPIC);
+    secured.performOperation(
+        new AdminOperation.CreateAcls(
+            List.of(
+                read,
+                createAcl(Operation.WRITE, ResourceType.TOPIC, FetchFixture.TOPIC),
+                createAcl(Operation.WRITE, ResourceType.IDEMPOTENCY_KEY, Acl.ANY_RESOURCE),
+                createAcl(Operation.ALTER, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME))));
+    superUsers.clear();
+    SimulatedConsumer consumer = new SimulatedConsumer(secured, 0);
+    consumer.maxWaitMillis = 300_000;
+    consumer.expectedError = Errors.TOPIC_AUTHORIZATION_FAILED;
+    CompletableFuture<Void> fetch = consumer.startFetch();
+    secured.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(fetch).isNotDone();
+
+    secured.performOperation(new AdminOperation.DeleteAcls(List.of(read)));
+    secured.commitRecords(0, 1, 10);
+    secured.awaitResult(fetch);
+
+    assertThat(consumer.positions).containsEntry(0, 0L);
+  }
+
+  private static Acl createAcl(Operation operation, ResourceType type, String name) {
+    return new Acl(
+        Peer.ANONYMOUS, operation, type, name, /* prefixed= */ false, /* denied= */ false);
   }
 
   @Test

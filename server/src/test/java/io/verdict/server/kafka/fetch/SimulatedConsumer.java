@@ -13,6 +13,7 @@ import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -23,7 +24,6 @@ import org.apache.kafka.common.utils.internals.LogContext;
 /** One connection of a consumer, whose fetch session is kept by the Java client's own class. */
 final class SimulatedConsumer implements KafkaTransport {
   private static final short LAST_VERSION_WITH_TOPIC_NAMES = 12;
-  private static final int PARTITION_MAX_BYTES = 1 << 20;
 
   /** The next offset of each assigned partition. */
   final Map<Integer, Long> positions = new TreeMap<>();
@@ -33,6 +33,8 @@ final class SimulatedConsumer implements KafkaTransport {
 
   int maxWaitMillis = 500;
   int maxBytes = Integer.MAX_VALUE;
+  int partitionMaxBytes = 1 << 20;
+  Errors expectedError = Errors.NONE;
   boolean isReading = true;
   boolean isClosed;
 
@@ -65,7 +67,7 @@ final class SimulatedConsumer implements KafkaTransport {
             builder.add(
                 new TopicPartition(FetchFixture.TOPIC, index),
                 new FetchRequest.PartitionData(
-                    topicId, offset, -1, PARTITION_MAX_BYTES, Optional.empty())));
+                    topicId, offset, -1, partitionMaxBytes, Optional.empty())));
     FetchSessionHandler.FetchRequestData data = builder.build();
     short version =
         data.canUseTopicIds() ? ApiKeys.FETCH.latestVersion() : LAST_VERSION_WITH_TOPIC_NAMES;
@@ -103,7 +105,7 @@ final class SimulatedConsumer implements KafkaTransport {
         .responseData(session.sessionTopicNames(), version)
         .forEach(
             (partition, data) -> {
-              assertThat(data.errorCode()).isZero();
+              assertThat(data.errorCode()).isEqualTo(expectedError.code());
               for (var batch : FetchResponse.recordsOrFail(data).batches()) {
                 assertThat(positions.put(partition.partition(), batch.nextOffset()))
                     .isEqualTo(batch.baseOffset());
