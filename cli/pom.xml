@@ -14,6 +14,9 @@
 
   <properties>
     <it.fork.count>0.125C</it.fork.count>
+    <skipTests>false</skipTests>
+    <!-- Failsafe ignores -DskipTests. -->
+    <skipITs>${skipTests}</skipITs>
   </properties>
 
   <dependencies>
