@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No answer makes idempotent librdkafka lose a batch, or write it again under a new epoch. */
 class IdempotentSequenceTest {
@@ -56,6 +57,16 @@ class IdempotentSequenceTest {
     assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(sendBatch(leader, sequence)).isEqualTo(Errors.NONE);
     assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-producer-duplicates: a partition keeps nothing of an expired producer")
+  void retryOfAForgottenProducerIsWrittenOnce() {
+    sendBatch(getLeader(), 0);
+    scenario.runFor(ofSeconds(150));
+    sendBatch(getLeader(), 0);
+
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(1);
   }
 
   @Test

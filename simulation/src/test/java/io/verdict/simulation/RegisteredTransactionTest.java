@@ -56,6 +56,15 @@ class RegisteredTransactionTest {
   }
 
   @Test
+  void outlastsAnOutageBeyondItsOwnTimeout() {
+    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofMinutes(13));
+    scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void outlastsTheProducerLimitWithoutAnyInquiry() {
     forgetInquiries();
     for (int number = 0; number < 3 * MAX_OPEN_PRODUCERS; number++) {

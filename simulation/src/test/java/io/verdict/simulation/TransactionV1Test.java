@@ -24,6 +24,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No delayed request of librdkafka joins or ends a later transaction, and no answer is wrong. */
 class TransactionV1Test {
@@ -144,6 +145,15 @@ class TransactionV1Test {
     client.connections.closeConnections();
 
     assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  @ExpectedToFail("librdkafka-unknown-outcome: it equals the abort after a lost commit response")
+  void abortOfAnUnwrittenTransactionSucceedsOnANewConnection() {
+    callCoordinator(epoch.createAddPartition(PARTITION));
+    client.connections.closeConnections();
+
+    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
   @Test

@@ -182,28 +182,6 @@ public final class WriteHandler {
     }
   }
 
-  void appendKafkaBatch(
-      int groupId, byte[] batch, boolean recoversFromGap, WriteCallback onComplete) {
-    appendKafkaBatch(groupId, batch, new SequenceRules(!recoversFromGap, false), onComplete);
-  }
-
-  void appendKafkaTransactionalBatch(
-      int groupId,
-      TransactionId id,
-      int timeoutMillis,
-      String principal,
-      byte[] batch,
-      WriteCallback onComplete) {
-    appendKafkaTransactionalBatch(
-        groupId,
-        id,
-        timeoutMillis,
-        principal,
-        batch,
-        onResult -> onResult.accept(ErrorCode.NONE),
-        onComplete);
-  }
-
   void handleNativeWrite(Connection connection, Write write) {
     int groupId = write.groupId();
     long sequence = write.writeSequence();

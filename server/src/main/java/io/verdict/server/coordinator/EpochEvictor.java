@@ -8,6 +8,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.IdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.TransactionId;
@@ -168,7 +169,9 @@ final class EpochEvictor {
     query = null;
     List<ProducerEpoch> candidates = new ArrayList<>();
     for (ProducerEpoch epoch : state.getOpenEpochs()) {
-      if (isIdle(epoch)
+      if (hasOfflineParticipant(epoch.getProducerId())) {
+        renewIfDue(epoch.getProducerId(), epoch.getEpoch());
+      } else if (isIdle(epoch)
           && state.isHomeShard(epoch.getProducerId())
           && candidates.size() < MAX_CANDIDATES_PER_SCAN) {
         candidates.add(epoch);
@@ -230,6 +233,18 @@ final class EpochEvictor {
           new StateRecord.RenewProducer(producerId),
           index -> renewingProducerIds.remove(producerId));
     }
+  }
+
+  /** A transaction's timeout does not run while its partition is offline. */
+  private boolean hasOfflineParticipant(long producerId) {
+    for (TransactionRegistration registration : state.getRegistry().getRegistrations(producerId)) {
+      for (int groupId : registration.groupIds()) {
+        if (!cluster.hasQuorum(groupId) && !cluster.getMetadata().isPartitionDeleted(groupId)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isIdle(ProducerEpoch epoch) {

@@ -61,7 +61,7 @@ final class CompactionFixture {
             handler.appendKafkaBatch(
                 GROUP_ID,
                 batch,
-                true,
+                new SequenceRules(/* maySkipSequences= */ false, /* hasUniqueSequences= */ false),
                 (error, offset) -> callback.accept(new Result(error, offset))));
   }
 

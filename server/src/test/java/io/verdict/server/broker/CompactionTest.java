@@ -296,6 +296,7 @@ class CompactionTest {
                 1_000,
                 Peer.ANONYMOUS,
                 batch.clone(),
+                onResult -> onResult.accept(ErrorCode.NONE),
                 (error, offset) -> callback.accept(error));
     assertThat(cluster.callLeader(append)).isEqualTo(ErrorCode.NONE);
 

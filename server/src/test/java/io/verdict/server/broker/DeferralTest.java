@@ -400,7 +400,8 @@ class DeferralTest {
                 .appendKafkaBatch(
                     GROUP_ID,
                     createBatch(value),
-                    /* recoversFromGap= */ true,
+                    new SequenceRules(
+                        /* maySkipSequences= */ false, /* hasUniqueSequences= */ false),
                     (error, baseOffset) -> {}));
   }
 }
