@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: its disk, and the successive runs of a real {@link Node} on it. */
 final class SimulatedNode {
-  final NodeConfig config;
+  /** A change takes effect at the next start. */
+  NodeConfig config;
+
   final SimulatedDisk disk;
 
   private final RunContext context;

@@ -65,6 +65,7 @@ public sealed interface HealthMessage extends Message {
    * @param controllerIds the controllers in its configuration, in ascending order
    * @param partitionIds the partitions in its metadata of {@code metadataVersion}, or null unless
    *     it is a controller
+   * @param rackSharingCount how many of {@code partitionIds} use fewer racks than they could
    */
   @Tag(11)
   record GroupStates(
@@ -72,7 +73,8 @@ public sealed interface HealthMessage extends Message {
       List<LedGroup> ledGroups,
       List<Integer> controllerIds,
       long metadataVersion,
-      @Nullable List<Integer> partitionIds)
+      @Nullable List<Integer> partitionIds,
+      int rackSharingCount)
       implements HealthMessage {}
 
   /** A group that the sender leads with a quorum. */

@@ -112,7 +112,10 @@ final class ReassignmentPlanner {
 
   private List<Change> planRebalance() {
     ReplicaLayout layout = new ReplicaLayout(metadata);
-    List<ReplicaLayout.Move> moves = layout.planBalancingMoves(maxConcurrentCount);
+    List<ReplicaLayout.Move> moves = layout.planRackMoves(maxConcurrentCount);
+    if (moves.isEmpty()) {
+      moves = layout.planBalancingMoves(maxConcurrentCount);
+    }
     if (moves.isEmpty()) {
       moves = layout.planPreferredLeaderSwaps();
     }

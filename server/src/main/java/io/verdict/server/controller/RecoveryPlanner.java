@@ -19,6 +19,8 @@ import java.util.function.IntToLongFunction;
 
 /** Corrects recovered metadata by the replicas that the brokers hold. It deletes none of them. */
 public final class RecoveryPlanner {
+  public static final String RECOVERED_TOPIC_PREFIX = "__recovered-";
+
   /** Exceeds the group ids that only a broker outside the inventory, or only a client, has seen. */
   static final int SKIPPED_GROUP_ID_COUNT = 100_000;
 
@@ -40,10 +42,10 @@ public final class RecoveryPlanner {
   /** Returns the name of the topic that gets the partitions that {@code metadata} lacks. */
   public static String getRecoveredTopicName(ClusterMetadata metadata) {
     int number = 1;
-    while (metadata.getTopic("__recovered-" + number) != null) {
+    while (metadata.getTopic(RECOVERED_TOPIC_PREFIX + number) != null) {
       number++;
     }
-    return "__recovered-" + number;
+    return RECOVERED_TOPIC_PREFIX + number;
   }
 
   List<Change> planChanges(UUID recoveredTopicId) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class ReplicaLayout {
   record Move(PartitionMetadata partition, int[] targetNodeIds) {}
 
   private final ClusterMetadata metadata;
+  private final RackSpread racks;
   private final List<BrokerMetadata> destinations;
   private final Int2IntCounterMap replicaCounts = new Int2IntCounterMap(0);
 
@@ -30,6 +32,7 @@ final class ReplicaLayout {
 
   ReplicaLayout(ClusterMetadata metadata) {
     this.metadata = metadata;
+    racks = new RackSpread(metadata);
     destinations = metadata.getBrokers().stream().filter(BrokerMetadata::acceptsReplicas).toList();
     metadata.getPartitions().forEach(partition -> addReplicas(partition.targetNodeIds(), 1));
   }
@@ -47,17 +50,51 @@ final class ReplicaLayout {
     return targetNodeIds;
   }
 
+  /** Waits for a broker that is down if only that one keeps the replicas on as many racks. */
   private int[] replaceReplica(int[] nodeIds, int index) {
+    List<BrokerMetadata> remaining =
+        metadata.getBrokers().stream().filter(broker -> !broker.draining()).toList();
+    long minRackCount =
+        Math.min(
+            racks.countRacks(nodeIds),
+            findReplacement(nodeIds, index, remaining).map(racks::countRacks).orElse(0L));
     Optional<int[]> best =
-        destinations.stream()
-            .filter(broker -> !NodeIds.contains(nodeIds, broker.nodeId()))
-            .map(broker -> NodeIds.replaceAt(nodeIds, index, broker.nodeId()))
-            .min(
-                Comparator.<int[]>comparingLong(candidate -> -countRacks(candidate))
-                    .thenComparing(candidate -> exceedsPeerLimit(candidate, index))
-                    .thenComparingInt(candidate -> replicaCounts.get(candidate[index])));
-    best.ifPresent(targetNodeIds -> recordMove(nodeIds, targetNodeIds));
+        findReplacement(nodeIds, index, destinations)
+            .filter(candidate -> racks.countRacks(candidate) >= minRackCount);
+    best.ifPresent(candidate -> recordMove(nodeIds, candidate));
     return best.orElse(nodeIds);
+  }
+
+  /** Plans moves that each put a partition on one more rack. */
+  List<Move> planRackMoves(int maxCount) {
+    List<Move> moves = new ArrayList<>();
+    for (PartitionMetadata partition : listAvailablePartitions()) {
+      int[] nodeIds = partition.targetNodeIds();
+      if (moves.size() < maxCount && racks.usesTooFewRacks(partition)) {
+        // Of two replicas on one rack, one is not the preferred leader.
+        IntStream.range(1, nodeIds.length)
+            .mapToObj(index -> findReplacement(nodeIds, index, destinations))
+            .flatMap(Optional::stream)
+            .filter(candidate -> racks.countRacks(candidate) > racks.countRacks(nodeIds))
+            .findFirst()
+            .ifPresent(
+                candidate -> {
+                  recordMove(nodeIds, candidate);
+                  moves.add(new Move(partition, candidate));
+                });
+      }
+    }
+    return moves;
+  }
+
+  private Optional<int[]> findReplacement(int[] nodeIds, int index, List<BrokerMetadata> brokers) {
+    return brokers.stream()
+        .filter(broker -> !NodeIds.contains(nodeIds, broker.nodeId()))
+        .map(broker -> NodeIds.replaceAt(nodeIds, index, broker.nodeId()))
+        .min(
+            Comparator.<int[]>comparingLong(candidate -> -racks.countRacks(candidate))
+                .thenComparing(candidate -> exceedsPeerLimit(candidate, index))
+                .thenComparingInt(candidate -> replicaCounts.get(candidate[index])));
   }
 
   /**
@@ -105,7 +142,7 @@ final class ReplicaLayout {
         long cost = ((long) countNewPeers(targetNodeIds, index) << 32) - sourceLoad;
         if (cost < bestCost
             && !exceedsPeerLimit(targetNodeIds, index)
-            && countRacks(targetNodeIds) >= countRacks(nodeIds)) {
+            && racks.countRacks(targetNodeIds) >= racks.countRacks(nodeIds)) {
           best = new Move(partition, targetNodeIds);
           bestCost = cost;
         }
@@ -166,13 +203,6 @@ final class ReplicaLayout {
       }
     }
     return false;
-  }
-
-  private long countRacks(int[] nodeIds) {
-    return Arrays.stream(nodeIds)
-        .mapToObj(nodeId -> ReplicaPlacement.getFailureDomain(getBroker(nodeId)))
-        .distinct()
-        .count();
   }
 
   private void recordMove(int[] previousNodeIds, int[] targetNodeIds) {

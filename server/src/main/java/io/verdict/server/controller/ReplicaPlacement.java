@@ -45,7 +45,12 @@ final class ReplicaPlacement {
       loads.addToTopic(Objects.requireNonNull(metadata.getPartition(groupId)).targetNodeIds());
     }
     PriorityQueue<Candidate> candidates = new PriorityQueue<>(Candidate.ORDER);
-    for (List<BrokerMetadata> replicas : createReplicaSets(brokers, replicationFactor)) {
+    List<BrokerMetadata> downBrokers =
+        metadata.getBrokers().stream()
+            .filter(broker -> !broker.alive() && !broker.draining())
+            .toList();
+    for (List<BrokerMetadata> replicas :
+        createReplicaSets(brokers, downBrokers, replicationFactor)) {
       candidates.add(loads.createCandidate(replicas));
     }
     List<List<BrokerMetadata>> placements = new ArrayList<>();
@@ -111,7 +116,7 @@ final class ReplicaPlacement {
 
   /** Returns, for each broker, the replicas of the partitions that it leads. */
   private static List<List<BrokerMetadata>> createReplicaSets(
-      List<BrokerMetadata> brokers, int replicationFactor) {
+      List<BrokerMetadata> brokers, List<BrokerMetadata> downBrokers, int replicationFactor) {
     List<BrokerMetadata> ordered = interleaveRacks(brokers, replicationFactor);
     int lastCellStart = (ordered.size() / replicationFactor - 1) * replicationFactor;
     List<List<BrokerMetadata>> replicaSets = new ArrayList<>();
@@ -128,6 +133,8 @@ final class ReplicaPlacement {
       replicaSets.add(replicas);
     }
     replicaSets.forEach(replicas -> separateRacks(replicas, ordered, useCounts));
+    // A rack that is down gets its replicas too, and copies them when it returns.
+    replicaSets.forEach(replicas -> separateRacks(replicas, downBrokers, useCounts));
     return replicaSets;
   }
 
@@ -150,14 +157,19 @@ final class ReplicaPlacement {
     return ordered;
   }
 
-  /** Replaces each follower that shares a rack with the least used broker of an unused rack. */
+  /**
+   * Replaces each follower that shares a rack with the least used broker of an unused rack, as long
+   * as a majority is up.
+   */
   private static void separateRacks(
       List<BrokerMetadata> replicas, List<BrokerMetadata> brokers, Int2IntCounterMap useCounts) {
     for (int index = 1; index < replicas.size(); index++) {
       List<String> domains = replicas.stream().map(ReplicaPlacement::getFailureDomain).toList();
       if (domains.indexOf(domains.get(index)) < index) {
+        long aliveCount = replicas.stream().filter(BrokerMetadata::alive).count();
         Optional<BrokerMetadata> substitute =
             brokers.stream()
+                .filter(broker -> broker.alive() || 2 * (aliveCount - 1) > replicas.size())
                 .filter(broker -> !domains.contains(getFailureDomain(broker)))
                 .min(Comparator.comparingInt(broker -> useCounts.get(broker.nodeId())));
         if (substitute.isPresent()) {

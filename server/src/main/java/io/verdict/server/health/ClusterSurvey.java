@@ -70,7 +70,7 @@ public record ClusterSurvey(ClusterStatus cluster, List<Node> nodes, List<Blocke
             - listOlderNodes().mapToInt(this::countServedElectedGroups).sum());
   }
 
-  private Stream<GroupStates> listGroupStates() {
+  Stream<GroupStates> listGroupStates() {
     return nodes.stream().flatMap(node -> Stream.ofNullable(node.groups));
   }
 

@@ -2,6 +2,7 @@ package io.verdict.server.health;
 
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
+import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.metadata.Impairment;
@@ -126,6 +127,16 @@ public final class Diagnosis {
               null,
               "%d of %d partitions have no leader with a quorum."
                   .formatted(offlineCount, cluster.partitionCount())));
+    }
+    int rackSharingCount =
+        survey.listGroupStates().mapToInt(GroupStates::rackSharingCount).max().orElse(0);
+    if (rackSharingCount > 0) {
+      problems.add(
+          new Problem(
+              Kind.RACK_SHARED,
+              null,
+              "%d partitions have several replicas on one rack. Run verdict broker rebalance."
+                  .formatted(rackSharingCount)));
     }
   }
 

@@ -55,6 +55,14 @@ record PartitionFindings(ClusterMetadata metadata, ReplicaInventory inventory) {
     return partitions;
   }
 
+  /** Returns the formerly unknown partitions, once a recovery has given them a topic. */
+  List<AffectedPartition> listRecoveredPartitions() {
+    return listPartitions()
+        .map(partition -> describePartition(partition, Ints.asList(partition.targetNodeIds())))
+        .filter(partition -> partition.topic().startsWith(RecoveryPlanner.RECOVERED_TOPIC_PREFIX))
+        .toList();
+  }
+
   private Stream<PartitionMetadata> listPartitions() {
     return metadata.getPartitions().stream()
         .sorted(Comparator.comparingInt(PartitionMetadata::groupId));

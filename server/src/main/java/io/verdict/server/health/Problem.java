@@ -34,6 +34,8 @@ public record Problem(
     CONTROLLERS_DIFFER(Status.DEGRADED),
     /** An application may keep a transaction open on purpose, so this forbids no maintenance. */
     READERS_BLOCKED(Status.HEALTHY),
+    /** Any one node may still be stopped. */
+    RACK_SHARED(Status.HEALTHY),
     /** A rolling upgrade waits for health after each node. */
     OLD_CLUSTER_VERSION(Status.HEALTHY);
 

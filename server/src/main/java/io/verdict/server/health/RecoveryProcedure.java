@@ -108,6 +108,7 @@ public final class RecoveryProcedure {
   public Findings recoverCluster() throws IOException {
     Findings findings = examineCluster();
     List<Survivor> survivors = new ArrayList<>(findings.survivors());
+    List<AffectedPartition> unknownPartitions = List.of();
     if (includesMetadata(survivors) || !findings.lostPartitions().isEmpty()) {
       requireUpgradedNodes();
     }
@@ -119,6 +120,7 @@ public final class RecoveryProcedure {
       List<Survivor> laterSurvivors = findSurvivors(collectInventory());
       recoverGroups(laterSurvivors);
       survivors.addAll(laterSurvivors);
+      unknownPartitions = examinePartitions().listRecoveredPartitions();
     }
     List<AffectedPartition> lostPartitions = confirmLosses(findings.lostPartitions());
     Lists.partition(lostPartitions, RECREATION_BATCH_SIZE).forEach(this::recreatePartitions);
@@ -126,7 +128,7 @@ public final class RecoveryProcedure {
         survivors,
         lostPartitions,
         findings.movedPartitions(),
-        findings.unknownPartitions(),
+        unknownPartitions,
         List.copyOf(unreachableNodeIds));
   }
 
@@ -229,8 +231,7 @@ public final class RecoveryProcedure {
         candidates.stream().map(AffectedPartition::groupId).collect(Collectors.toSet());
     for (int attemptCount = 0; ; attemptCount++) {
       waitForAttempt(attemptCount, "Some brokers do not follow the metadata");
-      PartitionFindings partitions =
-          new PartitionFindings(awaitResult(requests.copyMetadata()), collectInventory());
+      PartitionFindings partitions = examinePartitions();
       List<AffectedPartition> lost =
           partitions.listLostPartitions().stream()
               .filter(partition -> groupIds.contains(partition.groupId()))
@@ -239,6 +240,10 @@ public final class RecoveryProcedure {
         return lost;
       }
     }
+  }
+
+  private PartitionFindings examinePartitions() {
+    return new PartitionFindings(awaitResult(requests.copyMetadata()), collectInventory());
   }
 
   private void recreatePartitions(List<AffectedPartition> partitions) {

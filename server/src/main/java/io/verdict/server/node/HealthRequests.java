@@ -18,6 +18,7 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.controller.RackSpread;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
@@ -71,15 +72,22 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
             .map(ClusterDescription.Controller::nodeId)
             .sorted()
             .toList();
+    boolean isController = controllerIds.contains(context.identity().nodeId());
     connection.send(
         new GroupStates(
             request.requestId(),
             groupsByLoop.stream().flatMap(List::stream).toList(),
             controllerIds,
             metadata.getVersion(),
-            controllerIds.contains(context.identity().nodeId())
+            isController
                 ? metadata.getPartitions().stream().map(PartitionMetadata::groupId).toList()
-                : null));
+                : null,
+            isController
+                ? (int)
+                    metadata.getPartitions().stream()
+                        .filter(new RackSpread(metadata)::usesTooFewRacks)
+                        .count()
+                : 0));
   }
 
   private static void addCalls(LoopMetrics metrics, CallReport report) {

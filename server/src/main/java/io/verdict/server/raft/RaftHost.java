@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -63,6 +64,7 @@ public final class RaftHost implements ReplicaHost {
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
+  private IntPredicate targetAgreement = nodeId -> true;
   private @Nullable LossMeter lossMeter;
   private boolean flushScheduled;
   private boolean extraPollScheduled;
@@ -181,6 +183,15 @@ public final class RaftHost implements ReplicaHost {
   /** Sets the source of the time for which another event loop of this node has been stalled. */
   public void setOtherLoopStallSource(LongSupplier source) {
     otherLoopStallSource = source;
+  }
+
+  /** Sets the test of whether a node has the same target voters for the elected groups. */
+  public void setTargetAgreement(IntPredicate agreement) {
+    targetAgreement = agreement;
+  }
+
+  boolean agreesOnTargets(Member voter) {
+    return targetAgreement.test(voter.nodeId());
   }
 
   /** Starts to measure at the first call, so that loops without elected groups do not. */

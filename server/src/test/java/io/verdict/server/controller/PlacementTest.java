@@ -178,6 +178,49 @@ class PlacementTest {
   }
 
   @Test
+  void usesRackThatIsDown() throws Exception {
+    addBrokers(6, 3);
+    setAlive(false, 2, 5);
+
+    createTopics(12);
+
+    assertRacksAreDistinct(3);
+    assertThat(image.getPartitions()).extracting(PartitionMetadata::leaderId).doesNotContain(2, 5);
+  }
+
+  @Test
+  void drainWaitsForTheOtherBrokerOfItsRack() throws Exception {
+    addBrokers(6, 3);
+    performOperation(new DrainBroker(2, true));
+    setAlive(false, 5);
+    assertThat(new ReplicaLayout(image).replaceDrainingBrokers(new int[] {0, 1, 2}))
+        .containsExactly(0, 1, 2);
+
+    performOperation(new DrainBroker(5, true));
+    assertThat(new ReplicaLayout(image).replaceDrainingBrokers(new int[] {0, 1, 2}))
+        .doesNotContain(2, 5);
+  }
+
+  @Test
+  void rebalanceSeparatesReplicasThatHadToShareARack() throws Exception {
+    addBrokers(9, 3);
+    setAlive(false, 1, 2, 4, 5, 7, 8);
+    createTopics(6);
+    assertThat(image.getPartitions()).allMatch(new RackSpread(image)::usesTooFewRacks);
+    setAlive(true, 1, 2, 4, 5, 7, 8);
+
+    completeMoves(new ReplicaLayout(image).planRackMoves(6));
+
+    assertRacksAreDistinct(3);
+  }
+
+  private void setAlive(boolean alive, int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      applyChanges(List.of(new SetBroker(image.getBroker(nodeId).withState(alive, false))));
+    }
+  }
+
+  @Test
   void spreadsTopicsOfOnePartition() throws Exception {
     addBrokers(9, 3);
     for (int index = 0; index < 18; index++) {

@@ -43,7 +43,10 @@ class ClusterSurveyTest {
   void reportsNodesWithDifferentControllers() {
     ClusterSurvey.Node broker =
         new ClusterSurvey.Node(
-            11, createStatus(11, 0), null, new GroupStates(0, List.of(), List.of(1, 2), 1, null));
+            11,
+            createStatus(11, 0),
+            null,
+            new GroupStates(0, List.of(), List.of(1, 2), 1, null, 0));
 
     assertThat(
             new Diagnosis(
@@ -79,7 +82,7 @@ class ClusterSurveyTest {
         nodeId,
         createStatus(nodeId, groups.size()),
         null,
-        new GroupStates(0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null));
+        new GroupStates(0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null, 0));
   }
 
   private static ClusterSurvey.Node createOlderController(int ledGroupCount) {
