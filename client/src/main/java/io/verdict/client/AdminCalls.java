@@ -106,7 +106,7 @@ final class AdminCalls {
   }
 
   void listTopics(Call<List<String>> call) {
-    call.runWithMetadata(
+    call.runWithCurrentMetadata(
         () ->
             call.complete(
                 view.getMetadata().getTopics().stream()
@@ -116,7 +116,7 @@ final class AdminCalls {
   }
 
   void describeTopic(Call<TopicDescription> call, String name) {
-    call.runWithMetadata(
+    call.runWithCurrentMetadata(
         () -> {
           TopicMetadata topic = view.getMetadata().getTopic(name);
           if (topic == null) {
@@ -302,7 +302,7 @@ final class AdminCalls {
    * them. The shard alone may not have heard of an open transaction since its last election.
    */
   void findLatestTransaction(Call<Optional<TransactionHandle>> call, String transactionalId) {
-    call.runWithMetadata(
+    call.runWithCurrentMetadata(
         () ->
             requestOpenTransactions(
                 call, open -> requestLatestTransaction(call, transactionalId, open)));

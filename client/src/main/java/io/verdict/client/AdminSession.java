@@ -90,6 +90,11 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       runWhen("the controllers", () -> cluster.getMetadata().getVersion() > 0, action);
     }
 
+    /** Waits for the metadata leader, because a restarted controller's metadata may be outdated. */
+    void runWithCurrentMetadata(Runnable action) {
+      runWhen("the metadata leader", cluster::isMetadataCaughtUp, action);
+    }
+
     /** Resends {@code message} until a response without a retriable error arrives. */
     void sendRequest(
         Object key, int groupId, int nodeId, Message message, Consumer<Message> onResponse) {

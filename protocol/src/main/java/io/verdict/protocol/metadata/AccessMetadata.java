@@ -10,6 +10,7 @@ import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.ScramUser;
 import io.verdict.protocol.security.ScramVerifier;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,11 @@ import java.util.Set;
 public final class AccessMetadata {
   private final Set<Acl> acls = new LinkedHashSet<>();
   private final Map<ScramUser, ScramVerifier> verifiers = new LinkedHashMap<>();
+  private final Map<ScramUser, Long> creationNumbers = new HashMap<>();
+
+  /** The verifiers that preceded the latest snapshot, less those that it has restored. */
+  private Map<ScramUser, ScramVerifier> replacedVerifiers = new HashMap<>();
+
   private long changeCount;
 
   AccessMetadata() {}
@@ -37,6 +43,14 @@ public final class AccessMetadata {
     return changeCount;
   }
 
+  /**
+   * Returns a local number that changes when {@code user} is deleted, but not with its password. A
+   * snapshot with another password changes it too, since it may hide a deletion.
+   */
+  public long getCreationNumber(ScramUser user) {
+    return verifiers.containsKey(user) ? creationNumbers.getOrDefault(user, 0L) : 0;
+  }
+
   void applyChange(AccessChange change) {
     changeCount++;
     if (change instanceof AddAcls add) {
@@ -44,15 +58,23 @@ public final class AccessMetadata {
     } else if (change instanceof RemoveAcls remove) {
       remove.acls().forEach(acls::remove);
     } else if (change instanceof SetVerifier set) {
-      verifiers.put(set.verifier().user(), set.verifier());
+      ScramUser user = set.verifier().user();
+      if (verifiers.put(user, set.verifier()) == null
+          && !set.verifier().hasSameKey(replacedVerifiers.remove(user))) {
+        creationNumbers.put(user, changeCount);
+      }
     } else {
-      verifiers.remove(((RemoveVerifier) change).user());
+      ScramUser user = ((RemoveVerifier) change).user();
+      verifiers.remove(user);
+      creationNumbers.remove(user);
     }
   }
 
   void clear() {
     changeCount++;
     acls.clear();
+    creationNumbers.keySet().retainAll(verifiers.keySet());
+    replacedVerifiers = new HashMap<>(verifiers);
     verifiers.clear();
   }
 

@@ -3,6 +3,7 @@ package io.verdict.protocol.security;
 import io.verdict.protocol.net.EventLoop;
 import java.security.NoSuchAlgorithmException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.security.auth.callback.Callback;
@@ -23,16 +24,25 @@ public final class ScramExchange {
 
   private final ScramSaslServer server;
   private final String mechanism;
-  private final Function<ScramUser, @Nullable ScramVerifier> verifiers;
+  private final Function<ScramUser, @Nullable Account> accounts;
   private String userName = "";
+  private @Nullable Account account;
 
-  public ScramExchange(String mechanism, Function<ScramUser, @Nullable ScramVerifier> verifiers)
+  /** A user, as one exchange found it. */
+  public interface Account {
+    ScramVerifier getVerifier();
+
+    /** Returns whether the user has been deleted since, even if its name exists again. */
+    boolean isRevoked();
+  }
+
+  public ScramExchange(String mechanism, Function<ScramUser, @Nullable Account> accounts)
       throws SaslException {
     if (!ScramMechanism.isScram(mechanism)) {
       throw new SaslException("sasl.mechanism must be SCRAM-SHA-256 or SCRAM-SHA-512");
     }
     this.mechanism = mechanism;
-    this.verifiers = verifiers;
+    this.accounts = accounts;
     try {
       server =
           new ScramSaslServer(
@@ -64,17 +74,17 @@ public final class ScramExchange {
   }
 
   /**
-   * Runs {@code onDeletion} repeatedly once the authenticated user no longer exists, until the
-   * result is cancelled. A change of password has no effect, so that it can be rolled out.
+   * Runs {@code onDeletion} repeatedly once the authenticated user is revoked, until the result is
+   * cancelled. A change of password has no effect, so that it can be rolled out.
    *
    * @param loop the loop that started this exchange
    */
   public EventLoop.Timer watchUser(EventLoop loop, Runnable onDeletion) {
-    ScramUser user = new ScramUser(userName, mechanism);
+    Account authenticated = Objects.requireNonNull(account);
     return loop.scheduleRepeating(
         USER_CHECK_INTERVAL_NANOS,
         () -> {
-          if (verifiers.apply(user) == null) {
+          if (authenticated.isRevoked()) {
             onDeletion.run();
           }
         });
@@ -86,9 +96,10 @@ public final class ScramExchange {
         userName = name.getDefaultName();
       } else if (callback.getClass() == ScramCredentialCallback.class) {
         // The exact class, because its subclass asks for a delegation token.
-        ScramVerifier verifier = verifiers.apply(new ScramUser(userName, mechanism));
-        if (verifier != null) {
-          ((ScramCredentialCallback) callback).scramCredential(verifier.toCredential());
+        account = accounts.apply(new ScramUser(userName, mechanism));
+        if (account != null) {
+          ((ScramCredentialCallback) callback)
+              .scramCredential(account.getVerifier().toCredential());
         }
       } else {
         throw new UnsupportedCallbackException(callback);

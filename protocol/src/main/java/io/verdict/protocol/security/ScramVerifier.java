@@ -6,6 +6,7 @@ import java.security.NoSuchAlgorithmException;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What nodes store instead of a password (RFC 5802). It permits offline guessing, so it is secret.
@@ -53,6 +54,11 @@ public record ScramVerifier(
     } catch (InvalidKeyException | IllegalArgumentException emptyPassword) {
       return false;
     }
+  }
+
+  /** Returns whether {@code other} derives from the same password and salt. */
+  public boolean hasSameKey(@Nullable ScramVerifier other) {
+    return other != null && MessageDigest.isEqual(storedKey, other.storedKey);
   }
 
   public ScramCredential toCredential() {

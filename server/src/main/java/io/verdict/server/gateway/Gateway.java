@@ -70,6 +70,9 @@ public final class Gateway implements ClusterView.Listener {
   private final Long2ObjectHashMap<Producer> producersByClientId = new Long2ObjectHashMap<>();
   private final IntArrayList reroutedGroupIds = new IntArrayList();
 
+  /** The metadata version of each producer that the feed does not serve yet. */
+  private final Map<Connection, Long> pendingSubscriptions = new LinkedHashMap<>();
+
   private Gateway(LoopContext context, ClusterClient cluster, int minRelayBrokerCount) {
     this.cluster = cluster;
     loop = context.loop();
@@ -130,7 +133,17 @@ public final class Gateway implements ClusterView.Listener {
     producers.put(connection, producer);
     producersByClientId.put(producer.identity.clientId(), producer);
     connection.send(new Description(requireNonNull(cluster.getDescription())));
-    feed.addSubscriber(connection, request.metadataVersion());
+    pendingSubscriptions.put(connection, request.metadataVersion());
+    startSubscriptions();
+  }
+
+  /** With outdated metadata, a producer would map keys by a topic's former partition count. */
+  private void startSubscriptions() {
+    if (cluster.isMetadataCaughtUp()) {
+      Map<Connection, Long> subscriptions = new LinkedHashMap<>(pendingSubscriptions);
+      pendingSubscriptions.clear();
+      subscriptions.forEach(feed::addSubscriber);
+    }
   }
 
   private void removeConnection(Connection connection, boolean hasMoved) {
@@ -138,6 +151,7 @@ public final class Gateway implements ClusterView.Listener {
     Producer producer = producers.remove(connection);
     if (producer != null) {
       producersByClientId.remove(producer.identity.clientId());
+      pendingSubscriptions.remove(connection);
       feed.removeSubscriber(connection);
       if (producer.hasForwarded) {
         router.announceClose(new ClientClosed(producer.identity.clientId(), hasMoved));
@@ -217,6 +231,7 @@ public final class Gateway implements ClusterView.Listener {
   private void runTimers() {
     if (!producers.isEmpty()) {
       cluster.pollControllers();
+      startSubscriptions();
       feed.publishUpdates();
     }
   }

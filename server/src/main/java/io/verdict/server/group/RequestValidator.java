@@ -48,7 +48,8 @@ record RequestValidator(LoopContext context, String principal) {
   }
 
   Errors checkGroup(Operation operation, String consumerGroupId) {
-    if (context.cluster().getMetadata().getVersion() == 0) {
+    if (context.cluster().getMetadata().getVersion() == 0
+        || !context.cluster().isMetadataCaughtUp()) {
       return Errors.COORDINATOR_NOT_AVAILABLE;
     }
     if (!isAllowed(operation, ResourceType.GROUP, consumerGroupId)) {

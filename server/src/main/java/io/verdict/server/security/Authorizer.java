@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class Authorizer {
 
   private final AccessPolicy policy;
   private final ClusterMetadata metadata;
+  private final BooleanSupplier isMetadataCaughtUp;
 
   /** By principal, then by resource type and operation. Entries are computed on first use. */
   private final Map<String, @Nullable Permission[]> permissions = new HashMap<>();
@@ -71,7 +73,14 @@ public final class Authorizer {
     }
   }
 
+  /** Creates an authorizer that takes any metadata for current. */
   public Authorizer(AccessPolicy policy, ClusterMetadata metadata) {
+    this(policy, metadata, () -> true);
+  }
+
+  public Authorizer(
+      AccessPolicy policy, ClusterMetadata metadata, BooleanSupplier isMetadataCaughtUp) {
+    this.isMetadataCaughtUp = isMetadataCaughtUp;
     this.policy = policy;
     this.metadata = metadata;
   }
@@ -80,9 +89,9 @@ public final class Authorizer {
     return policy;
   }
 
-  /** Returns false until the ACLs have arrived. A denial before then must be retriable. */
+  /** Returns false until the current ACLs have arrived. A denial before then must be retriable. */
   public boolean isReady() {
-    return !policy.enforced() || metadata.getVersion() > 0;
+    return !policy.enforced() || (metadata.getVersion() > 0 && isMetadataCaughtUp.getAsBoolean());
   }
 
   public boolean isAllowed(
@@ -95,10 +104,14 @@ public final class Authorizer {
         && !permission.denied.matchesName(resourceName);
   }
 
-  /** Returns NONE if the operation is allowed, and otherwise {@link #denyRequest}. */
+  /**
+   * Returns NONE if the operation is allowed, and otherwise {@link #denyRequest}. ACLs that may be
+   * outdated apply only to the cluster resource, which a recovery needs while there is no quorum.
+   */
   public ErrorCode authorizeRequest(
       String principal, Operation operation, ResourceType type, String resourceName) {
-    return isAllowed(principal, operation, type, resourceName)
+    boolean isDecidable = isReady() || type == ResourceType.CLUSTER || isUnrestricted(principal);
+    return isDecidable && isAllowed(principal, operation, type, resourceName)
         ? ErrorCode.NONE
         : denyRequest(principal, operation, type, resourceName);
   }

@@ -299,7 +299,9 @@ public final class MessageGuard {
   }
 
   private ErrorCode authorizeOperation(String principal, AdminOperation operation) {
-    if (operation instanceof AdminOperation.CreateTopic create) {
+    if (!authorizer.isReady() && !authorizer.isUnrestricted(principal)) {
+      return ErrorCode.NO_QUORUM;
+    } else if (operation instanceof AdminOperation.CreateTopic create) {
       return authorizer.mayCreateTopic(principal, create.name())
           ? ErrorCode.NONE
           : authorizer.denyRequest(principal, CREATE, TOPIC, create.name());

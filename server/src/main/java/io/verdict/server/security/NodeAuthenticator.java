@@ -73,7 +73,7 @@ public final class NodeAuthenticator implements Authenticator {
     if (!scramEnabled) {
       throw new SaslException("The node's security.protocol=SSL accepts certificates only");
     }
-    return new ScramExchange(mechanism, user -> findVerifier(loopIndex, user));
+    return new ScramExchange(mechanism, user -> findAccount(loopIndex, user));
   }
 
   public boolean acceptsPasswords() {
@@ -86,6 +86,12 @@ public final class NodeAuthenticator implements Authenticator {
         .map(mechanism -> findVerifier(loopIndex, new ScramUser(userName, mechanism)))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private @Nullable ScramAccount findAccount(int loopIndex, ScramUser user) {
+    ScramVerifier verifier = findVerifier(loopIndex, user);
+    ClusterMetadata view = metadataByLoop.get(loopIndex);
+    return verifier == null ? null : new ScramAccount(verifier, view.getAccess(), () -> true);
   }
 
   /** A node's principal is a super user, which a password must not be able to impersonate. */

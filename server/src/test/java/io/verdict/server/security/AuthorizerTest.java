@@ -13,6 +13,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.security.Acl;
+import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.security.ScramUser;
 import io.verdict.protocol.security.ScramVerifier;
 import java.util.List;
@@ -34,6 +35,22 @@ class AuthorizerTest {
     assertThat(authorizer.authorizeRequest(USER, READ, TOPIC, "orders"))
         .isEqualTo(ErrorCode.NOT_AUTHORIZED);
     assertThat(authorizer.isAllowed("User:admin", READ, TOPIC, "orders")).isTrue();
+  }
+
+  @Test
+  void outdatedAclsApplyOnlyToTheCluster() {
+    addAcls(
+        new Acl(USER, READ, TOPIC, "orders", false, false),
+        new Acl(USER, ALL, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME, false, false));
+    Authorizer outdated = new Authorizer(authorizer.getPolicy(), image, () -> false);
+
+    assertThat(outdated.authorizeRequest(USER, READ, TOPIC, "orders"))
+        .isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(outdated.authorizeRequest(USER, READ, TOPIC, "audit"))
+        .isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(
+            outdated.authorizeRequest(USER, READ, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME))
+        .isEqualTo(ErrorCode.NONE);
   }
 
   @Test
