@@ -16,7 +16,10 @@ final class BackupCommand {
   record NodeReport(int nodeId, String directory) {}
 
   record VerificationReport(
-      List<Integer> nodeIds, List<Integer> missingNodeIds, String createdAt) {}
+      List<Integer> nodeIds,
+      List<Integer> missingNodeIds,
+      List<Integer> unstoppedNodeIds,
+      String createdAt) {}
 
   static final class BackupOption {
     @Option(
@@ -58,7 +61,7 @@ final class BackupCommand {
       exitCodeListHeading = "Exit codes:%n",
       exitCodeList = {
         "0:complete",
-        "1:damaged or inconsistent",
+        "1:damaged, inconsistent, or not known to be from stopped nodes",
         "4:intact, but some nodes are missing"
       })
   int verifyBackup(@Mixin BackupOption option, @Mixin OutputOptions output) throws IOException {
@@ -68,11 +71,20 @@ final class BackupCommand {
     }
     output.printReport(
         new VerificationReport(
-            summary.nodeIds(), summary.missingNodeIds(), summary.creationTime().toString()),
+            summary.nodeIds(),
+            summary.missingNodeIds(),
+            summary.unstoppedNodeIds(),
+            summary.creationTime().toString()),
         () ->
-            "The backup of nodes %s from %s is intact.%s"
+            "The backup of nodes %s from %s %s.%s"
                 .formatted(
-                    summary.nodeIds(), summary.creationTime(), describeMissingNodes(summary)));
+                    summary.nodeIds(),
+                    summary.creationTime(),
+                    summary.unstoppedNodeIds().isEmpty() ? "is intact" : "has no damaged file",
+                    describeDefects(summary)));
+    if (!summary.unstoppedNodeIds().isEmpty()) {
+      return ExitCode.ERROR;
+    }
     return summary.missingNodeIds().isEmpty() ? ExitCode.SUCCESS : ExitCode.UNKNOWN;
   }
 
@@ -103,12 +115,20 @@ final class BackupCommand {
         new NodeReport(nodeId, dataDirectory.toString()),
         () ->
             "Restored node %d as of %s. Restore every other node before you start it.%s"
-                .formatted(nodeId, summary.creationTime(), describeMissingNodes(summary)));
+                .formatted(nodeId, summary.creationTime(), describeDefects(summary)));
   }
 
-  private static String describeMissingNodes(ClusterBackup.Summary summary) {
-    return summary.missingNodeIds().isEmpty()
-        ? ""
-        : " Nodes " + summary.missingNodeIds() + " are not in this directory.";
+  private static String describeDefects(ClusterBackup.Summary summary) {
+    StringBuilder text = new StringBuilder();
+    if (!summary.missingNodeIds().isEmpty()) {
+      text.append(" Nodes %s are not in this directory.".formatted(summary.missingNodeIds()));
+    }
+    if (!summary.unstoppedNodeIds().isEmpty()) {
+      text.append(
+          (" Nodes %s recorded no stop: they were running, were killed, or ran a release before 0.3."
+                  + " If any was running when it was copied, committed transactions may lack records.")
+              .formatted(summary.unstoppedNodeIds()));
+    }
+    return text.toString();
   }
 }

@@ -64,7 +64,7 @@ class BackupIT {
   void restoredClusterKeepsTheBackupAndReportsTheLoss() throws Exception {
     checkHorizon();
     String kept = getField(commitKey("kept"), "handle");
-    cluster.processes().killCluster();
+    cluster.processes().stopCluster();
     for (int nodeId : List.of(1, 2)) {
       assertThat(createBackup(nodeId).exitCode()).isZero();
     }
@@ -117,7 +117,7 @@ class BackupIT {
     Path controllerWitnesses = getDataDirectory(1).resolve("witnesses");
     await().until(() -> Files.exists(witnesses) && Files.exists(controllerWitnesses));
     await().until(() -> Bytes.indexOf(Files.readAllBytes(controllerWitnesses), brokerAddress) >= 0);
-    cluster.processes().getNode(1).killProcess();
+    cluster.processes().stopCluster();
     assertThat(createBackup(1).exitCode()).isZero();
     assertThat(createBackup(1).error()).contains("is not empty");
     assertThat(verifyBackup().exitCode()).isEqualTo(ExitCode.UNKNOWN);
@@ -148,6 +148,26 @@ class BackupIT {
     assertThat(createBackup(2).exitCode()).isZero();
     assertThat(verifyBackup().error()).contains("Node 1 ran again");
     assertThat(restoreNode(2).error()).contains("Node 1 ran again");
+  }
+
+  @Test
+  void refusesCopiesWithoutARecordedStopOrWithADanglingLink() throws Exception {
+    // The marker of this stop must not count for the next run.
+    cluster.processes().stopCluster();
+    cluster.processes().startCluster();
+    cluster.processes().killCluster();
+    Path link =
+        Files.createSymbolicLink(
+            getDataDirectory(1).resolve("state/moved"), backup.resolve("absent"));
+    assertThat(createBackup(1).error()).contains("state/moved");
+    Files.delete(link);
+
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(createBackup(nodeId).exitCode()).isZero();
+    }
+    CommandResult result = verifyBackup();
+    assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+    assertThat(result.output()).contains("Nodes [1, 2] recorded no stop");
   }
 
   private void checkHorizon() throws Exception {

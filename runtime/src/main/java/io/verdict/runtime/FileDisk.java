@@ -170,7 +170,7 @@ public final class FileDisk implements Disk, Closeable {
     return failure;
   }
 
-  private record ChannelFile(Path path, FileChannel channel) implements File {
+  record ChannelFile(Path path, FileChannel channel) implements File {
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
       try {

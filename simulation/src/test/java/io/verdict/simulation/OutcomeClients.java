@@ -12,13 +12,19 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.AuditMessage;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.protocol.transaction.TransactionId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -86,6 +92,47 @@ final class OutcomeClients {
 
   FinalOutcome resolveHandle(Handle handle) {
     return waitFor(admin.resolveOutcomeAsync(handle));
+  }
+
+  /** Returns the decision that partitions get, also if clients get none. */
+  AuditMessage.State getLoggedState(TransactionHandle handle) {
+    TransactionId id = handle.transactionId();
+    int groupId = GroupIds.getShardGroupId(id.shard());
+    Message response =
+        sendRequest(
+            scenario.cluster.findLeader(groupId),
+            groupId,
+            new AuditMessage.ReadDecisions(0, id.shard(), List.of(id)));
+    return ((AuditMessage.DecisionStates) response).states().get(0);
+  }
+
+  /** Starts every node, and sends the requests of {@code verdict recover --accept-data-loss}. */
+  void recoverGroups() {
+    scenario.simulation.monitor.resetHistory();
+    scenario.cluster.startNodes();
+    List<SimulatedNode> nodes = scenario.cluster.nodes;
+    scenario.waitUntil(
+        Duration.ofSeconds(20), () -> nodes.stream().allMatch(SimulatedNode::isServing));
+    Map<Integer, Long> directoryIds = new TreeMap<>();
+    nodes.forEach(node -> directoryIds.put(node.getNodeId(), node.getDirectoryId()));
+    nodes.forEach(
+        node -> sendRequest(node, 0, new NodeMessage.RecoverGroups(0, directoryIds, true)));
+    scenario.runFor(Duration.ofSeconds(10));
+  }
+
+  private Message sendRequest(SimulatedNode node, int groupId, Message request) {
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            loop.connect(
+                    node.config.listener(),
+                    groupId,
+                    (connection, message) -> {
+                      response.complete(message);
+                      connection.close();
+                    })
+                .send(request));
+    return waitFor(response);
   }
 
   void assertError(CompletableFuture<?> call, ErrorCode expected) {

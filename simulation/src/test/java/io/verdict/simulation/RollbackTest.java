@@ -15,7 +15,6 @@ import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.LostInterval;
 import io.verdict.protocol.transaction.TransactionHandle;
-import io.verdict.server.identity.RestoreMarker;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,7 +40,7 @@ class RollbackTest {
   @ValueSource(booleans = {false, true})
   void issuesNoHandleTwice(boolean isBackup) throws IOException {
     List<TransactionHandle> kept = commitFromNewProducers("kept");
-    List<SimulatedNode.Backup> copies = copyNodes(isBackup);
+    ClusterCopy copies = copyNodes(isBackup);
     List<TransactionHandle> lost = commitFromNewProducers("lost");
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
       restoreNodes(copies);
@@ -58,7 +57,7 @@ class RollbackTest {
   @ValueSource(booleans = {false, true})
   void producersThatOutliveTheRestoreContinueWithNewHandles(boolean isBackup) throws IOException {
     var earlyProducer = clients.openProducer("early");
-    List<SimulatedNode.Backup> copies = copyNodes(isBackup);
+    ClusterCopy copies = copyNodes(isBackup);
     var lateProducer = clients.openProducer(null);
     List<Handle> lost =
         List.of(
@@ -88,7 +87,7 @@ class RollbackTest {
     clients.resolveHandle(closedKey);
     clients.commitNewKey(producer, "kept");
     Handle earlyKey = clients.createKeyHandle("lost");
-    List<SimulatedNode.Backup> copies = copyNodes(true);
+    ClusterCopy copies = copyNodes(true);
     Handle lateKey = clients.createKeyHandle("lost");
     Handle keptKey = clients.createKeyHandle("kept");
     Handle lost = clients.commitNewKey(producer, "lost");
@@ -108,7 +107,7 @@ class RollbackTest {
 
   @Test
   void keyHandleFromAnEarlierRestoreOfTheSameBackupIsLost() throws IOException {
-    List<SimulatedNode.Backup> copies = copyNodes(true);
+    ClusterCopy copies = copyNodes(true);
     restoreNodes(copies);
     Handle handle = clients.createKeyHandle("lost");
     clients.commitNewKey(clients.openProducer(null), "lost");
@@ -121,7 +120,7 @@ class RollbackTest {
   void negativeAnswersNameTheLostIntervalOnceAndPermanently() throws IOException {
     scenario.runFor(Duration.ofSeconds(40));
     Instant backupTime = clients.getNow();
-    List<SimulatedNode.Backup> copies = copyNodes(true);
+    ClusterCopy copies = copyNodes(true);
     Instant creationTime = clients.getNow();
     clients.commitNewKey(clients.openProducer(null), "lost");
     scenario.runFor(Duration.ofSeconds(30));
@@ -155,11 +154,11 @@ class RollbackTest {
   @Test
   void leaderFailureDuringTheDeclarationLeadsToNoGuess() throws IOException {
     var producer = clients.openProducer(null);
-    List<SimulatedNode.Backup> copies = copyNodes(true);
+    ClusterCopy copies = copyNodes(true);
     TransactionHandle lost = clients.commitNewKey(producer, "lost");
     int groupId = GroupIds.getShardGroupId(lost.transactionId().shard());
     for (int delayMicros = 0; delayMicros < 4_000; delayMicros += 500) {
-      replaceDisks(copies);
+      copies.replaceDisks(scenario.cluster.nodes);
       scenario.cluster.startNodes();
       var outcome = clients.admin.resolveOutcomeAsync(lost);
       scenario.waitUntil(
@@ -191,29 +190,18 @@ class RollbackTest {
     return handles;
   }
 
-  private List<SimulatedNode.Backup> copyNodes(boolean isBackup) throws IOException {
-    scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
-    List<SimulatedNode.Backup> copies =
-        scenario.cluster.nodes.stream().map(SimulatedNode::createBackup).toList();
-    if (isBackup) {
-      for (SimulatedNode.Backup copy : copies) {
-        RestoreMarker.markCopy(copy.disk(), clients.getNow().toEpochMilli());
-      }
-    }
+  private ClusterCopy copyNodes(boolean isBackup) throws IOException {
+    ClusterCopy copies =
+        isBackup
+            ? ClusterCopy.createBackup(scenario, clients.getNow())
+            : ClusterCopy.copyNodes(scenario);
     startNodes();
     return copies;
   }
 
-  private void restoreNodes(List<SimulatedNode.Backup> copies) {
-    replaceDisks(copies);
+  private void restoreNodes(ClusterCopy copies) {
+    copies.replaceDisks(scenario.cluster.nodes);
     startNodes();
-  }
-
-  private void replaceDisks(List<SimulatedNode.Backup> copies) {
-    for (int index = 0; index < copies.size(); index++) {
-      scenario.cluster.nodes.get(index).restoreBackup(copies.get(index));
-    }
-    scenario.simulation.monitor.resetHistory();
   }
 
   private void startNodes() {

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
   private ElectedLeader[] electedLeaders = {};
   private @Nullable ClusterDescription description;
   private Supplier<Timing> timingSource = metadata::getTiming;
+  private Predicate<BrokerMetadata> isBrokerExcluded = broker -> false;
   private @Nullable String lastConnectionError;
   private long lastContactNanos;
   private long lastRefreshNanos;
@@ -115,6 +117,11 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     ClusterClient view = new ClusterClient(loop, description, handler, Role.NODE);
     view.timingSource = () -> timing;
     return view;
+  }
+
+  /** Opens no connection to the address in a registration that matches {@code isExcluded}. */
+  public void excludeBrokers(Predicate<BrokerMetadata> isExcluded) {
+    isBrokerExcluded = isExcluded;
   }
 
   @Override
@@ -374,7 +381,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     public @Nullable Address getAddress(int nodeId) {
       Address address = getControllerAddress(nodeId);
       BrokerMetadata broker = metadata.getBroker(nodeId);
-      return address != null || broker == null ? address : broker.address();
+      return address != null || broker == null || isBrokerExcluded.test(broker)
+          ? address
+          : broker.address();
     }
 
     @Override

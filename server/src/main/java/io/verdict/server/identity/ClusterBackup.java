@@ -5,22 +5,26 @@ import com.google.common.hash.HashingInputStream;
 import com.google.common.io.MoreFiles;
 import io.verdict.runtime.Disk;
 import io.verdict.runtime.FileDisk;
+import io.verdict.runtime.ReadOnlyDisk;
 import io.verdict.server.wal.OfflineLogReader;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A directory with copies of the data directories of a cluster's nodes, all from one time at which
@@ -28,15 +32,20 @@ import java.util.stream.Stream;
  * method blocks.
  */
 public record ClusterBackup(Path directory) {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterBackup.class);
   private static final String DATA_DIRECTORY = "data";
 
   /**
    * The contents of a backup.
    *
    * @param missingNodeIds the nodes that those in the backup know, and that are not in it
+   * @param unstoppedNodeIds the nodes whose copies do not show that they had stopped
    */
   public record Summary(
-      List<Integer> nodeIds, List<Integer> missingNodeIds, Instant creationTime) {}
+      List<Integer> nodeIds,
+      List<Integer> missingNodeIds,
+      List<Integer> unstoppedNodeIds,
+      Instant creationTime) {}
 
   /** Adds a stopped node, and returns its id. */
   public int addNode(Path dataDirectory) throws IOException {
@@ -50,15 +59,14 @@ public record ClusterBackup(Path directory) {
             dataDirectory + " is marked as old or corrupt; start its node to rebuild it");
       }
       long walPosition = OfflineLogReader.open(source).getWalPosition();
-      WitnessStore.Contents witnesses =
-          Objects.requireNonNullElse(
-              WitnessStore.FILE.readRecord(source), new WitnessStore.Contents(Map.of(), Map.of()));
+      WitnessStore.Contents witnesses = WitnessStore.readContents(source);
+      List<String> paths = listDataFiles(source);
       long nowMillis = System.currentTimeMillis();
       try (FileDisk part = openEmptyDirectory(getNodeDirectory(identity.nodeId()));
           FileDisk copy = openEmptyDirectory(part.getRoot().resolve(DATA_DIRECTORY))) {
         // The logs hold records and credentials.
         Files.setPosixFilePermissions(copy.getRoot(), PosixFilePermissions.fromString("rwx------"));
-        Map<String, String> checksums = copyFiles(source.getRoot(), listDataFiles(source), copy);
+        Map<String, String> checksums = copyFiles(source.getRoot(), paths, copy);
         RestoreMarker.markCopy(copy, nowMillis);
         String markerPath = RestoreMarker.FILE.path();
         checksums.put(markerPath, computeChecksum(copy.getRoot().resolve(markerPath)));
@@ -92,16 +100,30 @@ public record ClusterBackup(Path directory) {
     missingNodeIds.removeAll(nodeIds);
     long creationMillis =
         manifests.stream().mapToLong(BackupManifest::wallClockMillis).min().orElseThrow();
-    return new Summary(nodeIds, List.copyOf(missingNodeIds), Instant.ofEpochMilli(creationMillis));
+    List<Integer> unstoppedNodeIds = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      if (!StopMarker.isStopped(openPart(nodeId))) {
+        unstoppedNodeIds.add(nodeId);
+      }
+    }
+    return new Summary(
+        nodeIds,
+        List.copyOf(missingNodeIds),
+        unstoppedNodeIds,
+        Instant.ofEpochMilli(creationMillis));
   }
 
   /** Reads every file of one node, and compares its checksum. */
   public void checkFiles(int nodeId) throws IOException {
+    checkFiles(nodeId, path -> true);
+  }
+
+  private void checkFiles(int nodeId, Predicate<String> pathFilter) throws IOException {
     Path source = getNodeDirectory(nodeId).resolve(DATA_DIRECTORY);
     for (Map.Entry<String, String> file :
         BackupManifest.readManifest(getNodeDirectory(nodeId)).checksums().entrySet()) {
       Path path = source.resolve(file.getKey());
-      if (!computeChecksum(path).equals(file.getValue())) {
+      if (pathFilter.test(file.getKey()) && !computeChecksum(path).equals(file.getValue())) {
         throw new IOException(path + " does not match its checksum");
       }
     }
@@ -118,8 +140,32 @@ public record ClusterBackup(Path directory) {
       String identityPath = DirectoryIdentity.FILE.path();
       paths.remove(identityPath);
       copyFiles(source, paths, target);
+      createRestorePlan().adjustDirectory(target);
       copyFiles(source, List.of(identityPath), target);
     }
+  }
+
+  /** Treats a damaged part as missing, since a shortened log would hide acknowledged entries. */
+  private RestorePlan createRestorePlan() throws IOException {
+    RestorePlan plan = new RestorePlan();
+    for (int nodeId : checkManifests().nodeIds()) {
+      Disk part = openPart(nodeId);
+      try {
+        boolean isController = !RestoreMarker.FILE.readRequiredRecord(part).lastTerms().isEmpty();
+        checkFiles(
+            nodeId,
+            path -> !path.contains("/") || (isController && path.matches("(wal|checkpoint)/.*")));
+      } catch (IOException exception) {
+        LOG.warn("Ignoring the damaged backup of node {}: {}", nodeId, exception.toString());
+        continue;
+      }
+      plan.addPart(part);
+    }
+    return plan;
+  }
+
+  private Disk openPart(int nodeId) {
+    return new ReadOnlyDisk(getNodeDirectory(nodeId).resolve(DATA_DIRECTORY));
   }
 
   private Path getNodeDirectory(int nodeId) {
@@ -137,15 +183,19 @@ public record ClusterBackup(Path directory) {
 
   private static List<String> listDataFiles(FileDisk source) throws IOException {
     List<String> names = new ArrayList<>(DataDirectory.LOG_DIRECTORIES);
-    names.addAll(List.of(WitnessStore.FILE.path(), DirectoryIdentity.FILE.path()));
+    names.addAll(
+        List.of(WitnessStore.FILE.path(), StopMarker.FILE.path(), DirectoryIdentity.FILE.path()));
     List<String> paths = new ArrayList<>();
+    // A listing includes a dangling link, which a test for existence would omit.
+    names.retainAll(source.listDirectory(""));
     for (String name : names) {
-      if (source.exists(name)) {
-        try (Stream<Path> files =
-            Files.walk(source.getRoot().resolve(name), FileVisitOption.FOLLOW_LINKS)) {
-          files
-              .filter(Files::isRegularFile)
-              .forEach(file -> paths.add(source.getRoot().relativize(file).toString()));
+      try (Stream<Path> files =
+          Files.walk(source.getRoot().resolve(name), FileVisitOption.FOLLOW_LINKS)) {
+        for (Path file : files.toList()) {
+          // Unlike Files.isRegularFile, this throws for a dangling link or an I/O error.
+          if (Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+            paths.add(source.getRoot().relativize(file).toString());
+          }
         }
       }
     }

@@ -9,6 +9,7 @@ import io.verdict.server.wal.NodeStorage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +31,9 @@ public final class DataDirectory {
   private final Disk disk;
   private final StorageOpener storageOpener;
   private final RandomGenerator random;
+  private final IncarnationKey incarnationKey;
   private final long incarnationId;
+  private final Set<Long> backupIncarnationIds;
   private final @Nullable RestoreMarker restoreMarker;
   private volatile DirectoryIdentity identity;
   private volatile NodeStorage storage;
@@ -47,7 +50,7 @@ public final class DataDirectory {
     this.disk = disk;
     this.storageOpener = storageOpener;
     this.random = random;
-    incarnationId = random.nextLong();
+
     // A previous run may have renamed the identity file without syncing the directory.
     disk.syncDirectory("");
     DirectoryIdentity storedIdentity = DirectoryIdentity.FILE.readRecord(disk);
@@ -56,6 +59,11 @@ public final class DataDirectory {
           "The data directory belongs to node.id=%d, not node.id=%d"
               .formatted(storedIdentity.nodeId(), nodeId));
     }
+    incarnationKey = IncarnationKey.readOrCreateKey(disk, random);
+    incarnationId =
+        incarnationKey.drawIncarnationId(
+            random, storedIdentity == null ? Set.of() : storedIdentity.endPositions().keySet());
+    backupIncarnationIds = BackupRuns.readIncarnationIds(disk);
     identity =
         storedIdentity != null
             ? storedIdentity
@@ -91,8 +99,29 @@ public final class DataDirectory {
         incarnationId);
   }
 
+  /** Returns whether a run of any node precedes the backup from which this node was restored. */
+  public boolean isBackupRun(long otherIncarnationId) {
+    return backupIncarnationIds.contains(otherIncarnationId);
+  }
+
+  /** Records that this run is about to exit, for {@code verdict backup verify}. */
+  public void markStopped() throws IOException {
+    StopMarker.FILE.writeRecord(disk, new StopMarker(incarnationId));
+  }
+
   boolean containsPosition(Evidence evidence) {
     return identity.containsPosition(evidence);
+  }
+
+  /**
+   * Returns whether a restore separates this directory from the run that {@code evidence} names.
+   * That shows a conflict, but not which of the two nodes has the abandoned history.
+   */
+  boolean isOfOtherHistory(Evidence evidence) {
+    // A copy from before the key existed cannot have signed the runs that it lacks.
+    return !containsPosition(evidence)
+        && !incarnationKey.hasSigned(evidence.incarnationId())
+        && (getRestoreMarker() != null || identity.hasLatestWritesFrom(incarnationKey::hasSigned));
   }
 
   void joinCluster(Founding founding) throws IOException {

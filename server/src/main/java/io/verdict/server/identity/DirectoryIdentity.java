@@ -5,6 +5,7 @@ import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,23 @@ record DirectoryIdentity(
   /** Returns whether this directory holds everything that {@code evidence} saw of it. */
   boolean containsPosition(Evidence evidence) {
     return evidence.position() <= endPositions.getOrDefault(evidence.incarnationId(), -1L);
+  }
+
+  boolean isLastRun(long incarnationId) {
+    return endPositions.getOrDefault(incarnationId, -1L) == RUNNING;
+  }
+
+  /** Returns whether an ended run that matches {@code filter} wrote beyond all that do not. */
+  boolean hasLatestWritesFrom(LongPredicate filter) {
+    return getMaxEndPosition(filter) > getMaxEndPosition(filter.negate());
+  }
+
+  private long getMaxEndPosition(LongPredicate filter) {
+    return endPositions.entrySet().stream()
+        .filter(run -> run.getValue() != RUNNING && filter.test(run.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .max()
+        .orElse(-1);
   }
 
   DirectoryIdentity endRun(long recoveredPosition) {

@@ -4,6 +4,7 @@ import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.Founding;
+import io.verdict.protocol.message.NodeMessage.PositionChallenge;
 import io.verdict.protocol.message.NodeMessage.StartupAnswer;
 import io.verdict.protocol.message.NodeMessage.StartupQuery;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
@@ -12,6 +13,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.runtime.Worker;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -38,6 +42,10 @@ import org.slf4j.LoggerFactory;
  * <p>The answer "no cluster" is therefore a promise to store no founding of an earlier founder. A
  * controller that gives it discards the answers in flight to it, one of which may carry such a
  * founding, and does not give it while it is storing one.
+ *
+ * <p>Nodes that a restore separates do not count each other's answers. So a node serves only with a
+ * controller majority of its own history, and only a controller majority of the other history makes
+ * it discard its logs.
  */
 public final class StartupCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
@@ -61,6 +69,9 @@ public final class StartupCheck {
 
   /** The run of the founder that was last told that this node belongs to no cluster. */
   private @Nullable NodeIdentity promisedFounder;
+
+  /** The controllers that a restore separates from this node. */
+  private final Set<Integer> conflictingControllerIds = new TreeSet<>();
 
   private boolean oldCopy;
   private boolean complete;
@@ -105,12 +116,33 @@ public final class StartupCheck {
       public void onMessage(Connection connection, Message message) {
         NodeIdentity sender = connection.getPeer().node();
         // Queries are addressed to loop 0, which runs the check.
+        if (loopIndex == 0 && message instanceof PositionChallenge challenge && sender != null) {
+          if (!examineEvidence(sender.nodeId(), challenge.evidence())) {
+            Witness.refuseOtherHistory(connection);
+          }
+          // A starting node's query is in the same write. A serving node must reconnect.
+          loop.schedule(RETRY_NANOS / 10, connection::close);
+          return;
+        }
         if (loopIndex == 0 && message instanceof StartupQuery && sender != null) {
           answerQuery(connection, sender);
         }
         connection.close();
       }
     };
+  }
+
+  /** Notes an old copy. Returns false if a restore separates the witness from this node. */
+  private boolean examineEvidence(int witnessId, @Nullable Evidence evidence) {
+    if (evidence == null || directory.containsPosition(evidence)) {
+      return true;
+    }
+    if (directory.isOfOtherHistory(evidence)) {
+      return false;
+    }
+    LOG.error("The data directory is an old copy: node {} has seen {}", witnessId, evidence);
+    oldCopy = true;
+    return true;
   }
 
   private void answerQuery(Connection connection, NodeIdentity sender) {
@@ -236,7 +268,6 @@ public final class StartupCheck {
       } else if (answeredBy == null || reportedFounding == null) {
         sendNanos = loop.getActiveNanos();
         connection = loop.connect(address, 0, this);
-        connection.send(new StartupQuery());
       }
     }
 
@@ -247,7 +278,19 @@ public final class StartupCheck {
     }
 
     @Override
+    public void onOpen(Connection opened) {
+      NodeIdentity node = opened.getPeer().node();
+      Evidence evidence = node == null ? null : witnesses.getEvidence(node);
+      // A starting node of wire version 2 closes the connection after any first message.
+      if (evidence != null && opened.supportsVersion(Versions.V3)) {
+        opened.send(new PositionChallenge(evidence));
+      }
+      opened.send(new StartupQuery());
+    }
+
+    @Override
     public void onMessage(Connection source, Message message) {
+
       NodeIdentity node = source.getPeer().node();
       if (complete || node == null || !(message instanceof StartupAnswer answer)) {
         return;
@@ -257,6 +300,19 @@ public final class StartupCheck {
         lastError = "that address belongs to node " + node.nodeId();
         return;
       }
+      if (!examineEvidence(witnessId, answer.evidence())) {
+        if (isController(witnessId)) {
+          conflictingControllerIds.add(witnessId);
+        }
+        if (conflictingControllerIds.size() <= controllers.size() / 2) {
+          lastError = "it is not from the same restore";
+          return;
+        }
+        LOG.error(
+            "The data directory is an old copy: controllers {} are not from the same restore",
+            conflictingControllerIds);
+        oldCopy = true;
+      }
       answeredBy = node;
       reportedFounding = answer.founding();
       if (founding == null
@@ -265,11 +321,7 @@ public final class StartupCheck {
           && isController(witnessId)) {
         storeFounding(reportedFounding);
       }
-      Evidence evidence = answer.evidence();
-      if (evidence != null && !directory.containsPosition(evidence)) {
-        LOG.error("The data directory is an old copy: node {} has seen {}", witnessId, evidence);
-        oldCopy = true;
-      }
+
       checkCompletion();
     }
 

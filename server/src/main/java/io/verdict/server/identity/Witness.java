@@ -1,5 +1,8 @@
 package io.verdict.server.identity;
 
+import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.message.ControllerMessage.ProtocolError;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.PositionChallenge;
 import io.verdict.protocol.message.NodeMessage.PositionConfirmation;
@@ -16,6 +19,7 @@ import io.verdict.server.raft.PositionWitness;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +33,23 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Witness implements PositionWitness {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_HELD_MESSAGE_COUNT = 100_000;
+
+  private static final ThrottledLog REFUSALS = new ThrottledLog(Witness.class);
 
   private final DataDirectory directory;
+  private final MessageDispatcher dispatcher;
   private final WitnessStore store;
   private final Worker worker;
   private final Address address;
   private final Map<Connection, Long> reportedPositions = new LinkedHashMap<>();
+
+  /**
+   * On a restored node, the messages of each connection whose challenge is unanswered. A node of
+   * the abandoned history identifies itself by its own challenge, which precedes that answer.
+   */
+  private final Map<Connection, List<Message>> heldMessages = new LinkedHashMap<>();
+
   private List<BrokerMetadata> previousBrokers = List.of();
   private volatile boolean saving;
 
@@ -49,16 +64,21 @@ public final class Witness implements PositionWitness {
     this.store = store;
     this.worker = worker;
     this.address = address;
-    MessageDispatcher dispatcher = context.dispatcher();
+    dispatcher = context.dispatcher();
     dispatcher.register(
         StartupQuery.class, (connection, query) -> answerQuery(connection, directory, store));
     dispatcher.register(PositionReport.class, this::handleReport);
     dispatcher.register(PositionChallenge.class, this::handleChallenge);
-    dispatcher.register(
-        PositionConfirmation.class,
-        (connection, message) -> store.recordConfirmation(getNode(connection), message.evidence()));
+    dispatcher.register(PositionConfirmation.class, this::handleConfirmation);
     dispatcher.addOpenListener(this::addConnection);
-    dispatcher.addCloseListener((connection, reason) -> reportedPositions.remove(connection));
+    dispatcher.addCloseListener(
+        (connection, reason) -> {
+          reportedPositions.remove(connection);
+          heldMessages.remove(connection);
+        });
+    if (directory.getRestoreMarker() != null) {
+      dispatcher.setNodeGuard(this::admitMessage);
+    }
     context.loop().scheduleRepeating(INTERVAL_NANOS, this::reportPosition);
     if (context.loopIndex() == 0) {
       context.loop().scheduleRepeating(INTERVAL_NANOS, this::saveStore);
@@ -72,6 +92,16 @@ public final class Witness implements PositionWitness {
   static void answerQuery(Connection connection, DataDirectory directory, WitnessStore store) {
     connection.send(
         new StartupAnswer(directory.getFounding(), store.getEvidence(getNode(connection))));
+  }
+
+  /** Closes the connection of a node that a restore separates from this one. */
+  static void refuseOtherHistory(Connection connection) {
+    String detail =
+        "Node %d and its peer are not from the same restore. Start the one that differs from the controller majority with an empty data directory"
+            .formatted(getNode(connection).nodeId());
+    REFUSALS.logEvent(() -> "Closing a connection: " + detail);
+    connection.send(new ProtocolError(detail));
+    connection.close();
   }
 
   @Override
@@ -90,7 +120,36 @@ public final class Witness implements PositionWitness {
       Evidence evidence = store.getEvidence(node);
       if (evidence != null && evidence.incarnationId() != node.incarnationId()) {
         connection.send(new PositionChallenge(evidence));
+        if (directory.getRestoreMarker() != null) {
+          heldMessages.put(connection, new ArrayList<>());
+        }
       }
+    }
+  }
+
+  private boolean admitMessage(Connection connection, Message message) {
+    List<Message> messages = heldMessages.get(connection);
+    if (messages == null
+        || message instanceof PositionChallenge
+        || message instanceof PositionConfirmation
+        || message instanceof StartupQuery) {
+      return true;
+    }
+    if (messages.size() < MAX_HELD_MESSAGE_COUNT) {
+      messages.add(message);
+    } else {
+      connection.close();
+    }
+    return false;
+  }
+
+  private void handleConfirmation(Connection connection, PositionConfirmation confirmation) {
+    store.recordConfirmation(getNode(connection), confirmation.evidence());
+    List<Message> messages = heldMessages.remove(connection);
+    if (messages != null) {
+      messages.stream()
+          .takeWhile(message -> connection.isOpen())
+          .forEach(message -> dispatcher.onMessage(connection, message));
     }
   }
 
@@ -102,6 +161,10 @@ public final class Witness implements PositionWitness {
   private void handleChallenge(Connection connection, PositionChallenge challenge) {
     if (directory.containsPosition(challenge.evidence())) {
       connection.send(new PositionConfirmation(challenge.evidence()));
+      return;
+    }
+    if (directory.isOfOtherHistory(challenge.evidence())) {
+      refuseOtherHistory(connection);
       return;
     }
     int witnessId = getNode(connection).nodeId();

@@ -7,6 +7,7 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,13 @@ public final class WitnessStore {
 
   public WitnessStore(Disk disk) throws IOException {
     this.disk = disk;
-    Contents contents = FILE.readRecord(disk);
-    if (contents != null) {
-      evidenceByDirectoryId.putAll(contents.evidenceByDirectoryId());
-      addressByNodeId.putAll(contents.addressByNodeId());
-    }
+    Contents contents = readContents(disk);
+    evidenceByDirectoryId.putAll(contents.evidenceByDirectoryId());
+    addressByNodeId.putAll(contents.addressByNodeId());
+  }
+
+  static Contents readContents(Disk disk) throws IOException {
+    return Objects.requireNonNullElse(FILE.readRecord(disk), new Contents(Map.of(), Map.of()));
   }
 
   synchronized @Nullable Evidence getEvidence(NodeIdentity node) {

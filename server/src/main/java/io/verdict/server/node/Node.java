@@ -132,6 +132,11 @@ public final class Node {
     return directory.getStorage();
   }
 
+  /** Records that the process is about to exit. It blocks. */
+  void markStopped() throws IOException {
+    directory.markStopped();
+  }
+
   private void startCheck() throws IOException {
     environment.network().setLocalIdentity(directory.getNodeIdentity());
     StartupCheck check =
@@ -212,6 +217,8 @@ public final class Node {
     MessageDispatcher dispatcher = new MessageDispatcher();
     ClusterClient cluster =
         ClusterClient.startNodeView(loop, description, dispatcher, config.timing());
+    // The original cluster may still run at the addresses that a backup has registered.
+    cluster.excludeBrokers(registered -> directory.isBackupRun(registered.incarnationId()));
     Authorizer authorizer = new Authorizer(accessPolicy, cluster.getMetadata());
     if (accessPolicy.enforced()) {
       dispatcher.setClientGuard(new MessageGuard(authorizer, cluster.getMetadata())::admitMessage);

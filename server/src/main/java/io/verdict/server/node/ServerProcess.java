@@ -122,6 +122,12 @@ public final class ServerProcess {
     if (!LeadershipHandover.handOverLeaderships(node.getServingLoops().getNow(List.of()))) {
       LOG.warn("Stopping before every leadership was handed over");
     }
+    try {
+      node.markStopped();
+    } catch (IOException exception) {
+      LOG.warn(
+          "Cannot record the stop, so a backup of this directory fails verification", exception);
+    }
     LOG.info("Stopped");
   }
 

@@ -73,10 +73,12 @@ final class Leader implements Role {
   /** Appends the first entry of the term. */
   void start() {
     updateReplicators();
-    byte[] recoveryCommand =
-        log.isMembershipOverridden() ? log.getStateMachine().createRecoveryCommand() : null;
-    if (recoveryCommand != null) {
-      appendEntry(LogEntry.Type.COMMAND, recoveryCommand);
+    byte[] firstCommand =
+        log.isMembershipOverridden()
+            ? log.getStateMachine().createRecoveryCommand()
+            : log.getStateMachine().createFirstCommand();
+    if (firstCommand != null) {
+      appendEntry(LogEntry.Type.COMMAND, firstCommand);
     }
     // The first entry of a log tells the founding membership to replicas that join later.
     if (termStartIndex == 1 || log.isMembershipOverridden()) {

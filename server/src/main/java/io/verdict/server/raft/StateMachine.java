@@ -43,6 +43,14 @@ public interface StateMachine {
     return null;
   }
 
+  /**
+   * Returns the command that starts any other term of this leader, or null. The entries that it has
+   * inherited are not committed without it.
+   */
+  default byte @Nullable [] createFirstCommand() {
+    return null;
+  }
+
   /** Returns the offset of the next record, for logs that consumers read by offset. */
   default long getNextOffset() {
     return 0;

@@ -25,6 +25,7 @@ public final class MessageDispatcher implements ConnectionHandler {
   private final List<BiConsumer<Connection, CloseReason>> closeListeners = new ArrayList<>();
 
   private BiPredicate<Connection, Message> clientGuard = (connection, message) -> true;
+  private BiPredicate<Connection, Message> nodeGuard = (connection, message) -> true;
 
   /** Registers the only handler of a message record, or of every record of a sealed family. */
   public <T extends Message> void register(Class<T> type, BiConsumer<Connection, T> handler) {
@@ -46,6 +47,11 @@ public final class MessageDispatcher implements ConnectionHandler {
     clientGuard = guard;
   }
 
+  /** Makes {@code guard} decide which messages of nodes reach their handlers. */
+  public void setNodeGuard(BiPredicate<Connection, Message> guard) {
+    nodeGuard = guard;
+  }
+
   public void addOpenListener(Consumer<Connection> listener) {
     openListeners.add(listener);
   }
@@ -65,7 +71,9 @@ public final class MessageDispatcher implements ConnectionHandler {
     BiConsumer<Connection, Message> handler = handlers.get(message.getClass());
     boolean fromClient = connection.getPeer().node() == null;
     if (handler != null && !(fromClient && message instanceof Message.NodeOnly)) {
-      if (!fromClient || clientGuard.test(connection, message)) {
+      if (fromClient
+          ? clientGuard.test(connection, message)
+          : nodeGuard.test(connection, message)) {
         handler.accept(connection, message);
       }
     } else if (fromClient) {

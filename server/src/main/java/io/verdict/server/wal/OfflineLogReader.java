@@ -1,7 +1,9 @@
 package io.verdict.server.wal;
 
 import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.log.ReplicaId;
 import io.verdict.runtime.Disk;
+import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
 import io.verdict.server.raft.Snapshot;
 import java.io.IOException;
 import java.util.List;
@@ -61,16 +63,43 @@ public final class OfflineLogReader {
     return groups.values().stream().map(OfflineLogReader::summarizeLog).toList();
   }
 
+  /** Returns a group's replica in this directory, whose id is {@code id}. */
+  public StoppedReplica getReplica(ReplicaId id, int groupId) {
+    GroupState group = getGroup(groupId);
+    return new StoppedReplica(
+        id,
+        group.currentTerm(),
+        group.commitIndex(),
+        group.snapshot(),
+        group.entries(),
+        index -> getTerm(group, index));
+  }
+
+  private static long getTerm(GroupState group, long index) {
+    long entryIndex = index - group.snapshot().index() - 1;
+    if (entryIndex >= group.entries().size() || index < group.terms().get(0).firstIndex()) {
+      return -1;
+    }
+    return entryIndex >= 0
+        ? group.entries().get((int) entryIndex).term()
+        : new TermIndex(group.terms()).getTerm(index);
+  }
+
+  private GroupState getGroup(int groupId) {
+    GroupState stored = groups.get(groupId);
+    if (stored == null) {
+      throw new IllegalArgumentException("This node stores no log for group " + groupId);
+    }
+    return stored;
+  }
+
   /**
    * Visits a group's entries from {@code firstIndex}, or from its first retained entry if later.
    *
    * @throws CorruptStorageException on reaching a corrupt entry
    */
   public void readEntries(int groupId, long firstIndex, EntryVisitor visitor) throws IOException {
-    GroupState group = groups.get(groupId);
-    if (group == null) {
-      throw new IllegalArgumentException("This node stores no log for group " + groupId);
-    }
+    GroupState group = getGroup(groupId);
     for (SegmentInfo segment : group.segments()) {
       long index = Math.max(firstIndex, segment.baseIndex() + 1);
       while (index <= segment.getLastIndex()) {

@@ -1,0 +1,129 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.verdict.client.Committed;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes that a restore or a recovery has separated meet again. */
+class ConflictingHistoryTest {
+  private final Scenario scenario = Scenario.startCluster(3, 4, 1);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final OutcomeClients clients = new OutcomeClients(scenario);
+  private ClusterCopy backup;
+
+  @BeforeEach
+  void runAfterBackup() throws IOException {
+    clients.createTopic();
+    backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes(cluster.nodes);
+    commitKey("original");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, false", "6, true", "0, false", "0, true"})
+  void nodeThatMissedTheRestoreIsRefused(int nodeId, boolean startsFirst) {
+    SimulatedNode lateNode = cluster.nodes.get(nodeId);
+    List<Long> directoryIds = listDirectoryIds();
+    lateNode.killProcess();
+    backup.replaceDisks(listOtherNodes(lateNode));
+    if (startsFirst) {
+      startNodes(List.of(lateNode));
+    }
+    startNodes(listOtherNodes(lateNode));
+    commitKey("restored");
+    startNodes(cluster.nodes);
+
+    assertThat(lateNode.isServing()).isFalse();
+    assertThat(listDirectoryIds()).isEqualTo(directoryIds);
+    assertCommitted("restored");
+
+    lateNode.eraseDisk();
+    startNodes(cluster.nodes);
+    assertThat(lateNode.isServing()).isTrue();
+  }
+
+  @Test
+  void nodeOfAnAbandonedRestoreIsRefused() {
+    List<Long> directoryIds = listDirectoryIds();
+    ClusterCopy original = ClusterCopy.copyNodes(scenario);
+    backup.replaceDisks(cluster.nodes);
+    startNodes(cluster.nodes);
+    SimulatedNode restoredNode = cluster.brokers.get(3);
+    restoredNode.killProcess();
+    original.replaceDisks(listOtherNodes(restoredNode));
+    startNodes(cluster.nodes);
+
+    assertThat(restoredNode.isServing()).isFalse();
+    assertThat(listDirectoryIds()).isEqualTo(directoryIds);
+    assertCommitted("original");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void singleRestoredNodeIsRebuilt(int nodeId) {
+    SimulatedNode node = cluster.nodes.get(nodeId);
+    long directoryId = node.getDirectoryId();
+    backup.replaceDisks(List.of(node));
+    startNodes(cluster.nodes);
+
+    assertThat(node.isServing()).isTrue();
+    assertThat(node.getDirectoryId()).isNotEqualTo(directoryId);
+    assertCommitted("original");
+  }
+
+  @Test
+  void restoredNodesDoNotContactTheBrokersOfTheBackup() {
+    SimulatedNode originalBroker = cluster.brokers.get(3);
+    backup.replaceDisks(cluster.nodes);
+    List<Message> messages = new ArrayList<>();
+    SimulatedProcess process = scenario.context.simulator.startProcess(originalBroker.getHost(), 1);
+    process.setLocalIdentity(originalBroker.getProcess().getIdentity());
+    assertThatCode(
+            () ->
+                process.listen(
+                    originalBroker.config.listener(),
+                    loopIndex -> (connection, message) -> messages.add(message)))
+        .doesNotThrowAnyException();
+    startNodes(listOtherNodes(originalBroker));
+
+    assertThat(messages).noneMatch(Message.NodeOnly.class::isInstance);
+  }
+
+  private void commitKey(String key) {
+    var producer = clients.openProducer(null);
+    assertThat(clients.commitKey(producer, key, clients.getNow())).isInstanceOf(Committed.class);
+    clients.waitFor(producer.closeAsync());
+    scenario.runFor(Duration.ofSeconds(2));
+  }
+
+  private void assertCommitted(String key) {
+    assertThat(clients.waitFor(clients.admin.lookupKeyAsync(key)).state())
+        .isEqualTo(KeyState.COMMITTED);
+  }
+
+  private List<SimulatedNode> listOtherNodes(SimulatedNode excluded) {
+    return cluster.nodes.stream().filter(node -> !node.equals(excluded)).toList();
+  }
+
+  private List<Long> listDirectoryIds() {
+    return cluster.nodes.stream().map(SimulatedNode::getDirectoryId).toList();
+  }
+
+  private void startNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(10));
+  }
+}
