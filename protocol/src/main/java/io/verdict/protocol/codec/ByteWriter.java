@@ -2,10 +2,13 @@ package io.verdict.protocol.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable, growing output buffer. {@link ByteReader} reads what it writes. */
 public final class ByteWriter {
@@ -18,6 +21,16 @@ public final class ByteWriter {
 
   private byte[] array = new byte[INITIAL_CAPACITY];
   private int size;
+  private final @Nullable Consumer<ByteBuffer> sink;
+
+  public ByteWriter() {
+    sink = null;
+  }
+
+  /** Creates a writer that passes its contents to {@code sink} instead of growing. */
+  ByteWriter(Consumer<ByteBuffer> sink) {
+    this.sink = sink;
+  }
 
   /** Returns the backing array, which is valid until the next write or {@link #clear}. */
   public byte[] getArray() {
@@ -110,7 +123,21 @@ public final class ByteWriter {
     size += Long.BYTES;
   }
 
+  void flushToSink() {
+    if (sink != null) {
+      sink.accept(ByteBuffer.wrap(array, 0, size));
+      size = 0;
+    }
+  }
+
   private void reserveBytes(int byteCount) {
+    if (array.length - size < byteCount) {
+      flushOrGrow(byteCount);
+    }
+  }
+
+  private void flushOrGrow(int byteCount) {
+    flushToSink();
     if (array.length - size < byteCount) {
       array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
     }

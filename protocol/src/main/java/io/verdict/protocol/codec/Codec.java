@@ -2,10 +2,12 @@ package io.verdict.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A thread-safe binary codec, derived from the declaration of {@code T}.
@@ -68,6 +70,23 @@ public final class Codec<T> {
     } finally {
       writer.clear();
     }
+  }
+
+  /**
+   * As {@link #encode(Object)}, in two passes, without a buffer of up to twice the result's size.
+   */
+  public byte[] encodeLargeValue(T value) {
+    int[] sizeBytes = {0};
+    writeToSink(value, part -> sizeBytes[0] = Math.addExact(sizeBytes[0], part.remaining()));
+    byte[] encoded = new byte[sizeBytes[0]];
+    writeToSink(value, ByteBuffer.wrap(encoded)::put);
+    return encoded;
+  }
+
+  private void writeToSink(T value, Consumer<ByteBuffer> sink) {
+    ByteWriter writer = new ByteWriter(sink);
+    format.write(writer, value);
+    writer.flushToSink();
   }
 
   /** Appends {@code value} to {@code writer}. */

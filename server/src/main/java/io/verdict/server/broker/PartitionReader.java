@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -332,13 +331,17 @@ public final class PartitionReader {
         if (batch.getLong(RecordBatches.MAX_TIMESTAMP) < timestamp) {
           continue;
         }
-        for (var record : MemoryRecords.readableRecords(batch).records()) {
-          if (record.timestamp() >= timestamp && record.offset() >= partition.getLogStartOffset()) {
-            int leaderEpoch = batch.getInt(RecordBatches.LEADER_EPOCH);
-            callback.accept(
-                new TimestampOffset(Status.OK, record.offset(), record.timestamp(), leaderEpoch));
-            return;
-          }
+        RecordCursor found =
+            RecordBatches.findRecord(
+                batch,
+                record ->
+                    record.getTimestamp() >= timestamp
+                        && record.getOffset() >= partition.getLogStartOffset());
+        if (found != null) {
+          int leaderEpoch = batch.getInt(RecordBatches.LEADER_EPOCH);
+          callback.accept(
+              new TimestampOffset(Status.OK, found.getOffset(), found.getTimestamp(), leaderEpoch));
+          return;
         }
       }
       scanFrom(result.nextOffset());

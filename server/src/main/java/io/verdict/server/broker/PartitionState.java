@@ -110,10 +110,15 @@ final class PartitionState {
         new PartitionSnapshot.Version2(
             base, transactions.stream().map(PartitionTransaction::toStoredDetail).toList());
     if (compactedLog.getEndOffset() > 0) {
-      return PartitionSnapshot.CODEC.encode(
-          new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm()));
+      return encodeSnapshot(new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm()));
     }
-    return PartitionSnapshot.CODEC.encode(usesSnapshotVersion2 ? version2 : base);
+    return encodeSnapshot(usesSnapshotVersion2 ? version2 : base);
+  }
+
+  private byte[] encodeSnapshot(PartitionSnapshot snapshot) {
+    return keyedRecords.getStableSize().recordCount() > 0 || keyedRecords.hasUnstableWrites()
+        ? PartitionSnapshot.CODEC.encodeLargeValue(snapshot)
+        : PartitionSnapshot.CODEC.encode(snapshot);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.verdict.server.group;
 
-import com.google.common.base.Throwables;
 import io.verdict.protocol.net.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,19 +7,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 
-/** Runs the timeouts and background tasks of Kafka's state machine on the event loop. */
-final class CoordinatorTimers
-    implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
+/** Runs the timeouts of Kafka's state machine on the event loop. */
+final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord> {
+  private static final String EXPIRY_SCAN_KEY = "expire-group-metadata";
   private static final long RETRY_BACKOFF_MILLIS = 500;
 
   private final EventLoop loop;
   private final SessionTracker sessions;
+  private final OffsetRetention retention;
   private final OperationExecutor executor;
   private final Map<String, EventLoop.Timer> timers = new HashMap<>();
   private boolean isClosed;
@@ -33,7 +32,12 @@ final class CoordinatorTimers
         Consumer<Errors> onFailure);
   }
 
-  CoordinatorTimers(EventLoop loop, SessionTracker sessions, OperationExecutor executor) {
+  CoordinatorTimers(
+      EventLoop loop,
+      SessionTracker sessions,
+      OffsetRetention retention,
+      OperationExecutor executor) {
+    this.retention = retention;
     this.sessions = sessions;
     this.loop = loop;
     this.executor = executor;
@@ -79,17 +83,6 @@ final class CoordinatorTimers
     }
   }
 
-  /** The only task of consumer groups matches a subscription pattern against the topic names. */
-  @Override
-  public <R> boolean schedule(
-      String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
-    if (isScheduled(key)) {
-      return false;
-    }
-    schedule(key, 0, TimeUnit.MILLISECONDS, /* retry= */ false, () -> runTask(task, operation));
-    return true;
-  }
-
   @Override
   public void cancel(String key) {
     EventLoop.Timer timer = timers.remove(key);
@@ -121,7 +114,7 @@ final class CoordinatorTimers
     timers.remove(key);
     sessions.endTimer(key);
     executor.executeOperation(
-        groups -> operation.generateRecords(),
+        groups -> generateRecords(key, operation),
         error -> {
           if ((retry || error == Errors.COORDINATOR_NOT_AVAILABLE) && !isScheduled(key)) {
             schedule(
@@ -135,15 +128,11 @@ final class CoordinatorTimers
         });
   }
 
-  private static <R> CoordinatorResult<Void, CoordinatorRecord> runTask(
-      TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
-    R result;
-    try {
-      result = task.run();
-    } catch (Throwable failure) {
-      Throwables.throwIfInstanceOf(failure, Error.class);
-      return operation.onComplete(null, failure);
-    }
-    return operation.onComplete(result, null);
+  private CoordinatorResult<Void, CoordinatorRecord> generateRecords(
+      String key, TimeoutOperation<CoordinatorRecord> operation) {
+    CoordinatorResult<Void, CoordinatorRecord> result = operation.generateRecords();
+    return key.equals(EXPIRY_SCAN_KEY)
+        ? new CoordinatorResult<>(retention.filterTombstones(result.records()), result.isAtomic())
+        : result;
   }
 }

@@ -285,7 +285,9 @@ final class GroupLoop {
       return null;
     }
     WriteHandler writeHandler = Objects.requireNonNull(kafka.getBroker()).getWriteHandler();
-    coordinator = new PartitionCoordinator(getContext(), writeHandler, partition, log, factory);
+    coordinator =
+        new PartitionCoordinator(
+            getContext(), writeHandler, partition, log, factory, node.getWorker());
     try {
       coordinator.loadState();
     } catch (InvariantViolation e) {

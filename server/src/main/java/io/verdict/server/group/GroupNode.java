@@ -1,21 +1,23 @@
 package io.verdict.server.group;
 
+import com.google.common.base.Suppliers;
 import io.verdict.runtime.Worker;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The group state that all of a node's event loops share. It is thread-safe. */
 public final class GroupNode {
   private final AtomicReferenceArray<@Nullable GroupLoop> loops;
-  private final Worker.Factory workers;
+  private final Supplier<Worker> worker;
   private final AtomicBoolean isFactoryRequested = new AtomicBoolean();
   private volatile @Nullable StateMachineFactory factory;
 
   public GroupNode(int loopCount, Worker.Factory workers) {
     this.loops = new AtomicReferenceArray<>(loopCount);
-    this.workers = workers;
+    this.worker = Suppliers.memoize(() -> workers.createWorker("groups"));
   }
 
   /** Registers the group APIs of one event loop; called on that loop. */
@@ -34,8 +36,12 @@ public final class GroupNode {
    */
   @Nullable StateMachineFactory pollFactory() {
     if (isFactoryRequested.compareAndSet(false, true)) {
-      workers.createWorker("groups").submit(() -> factory = new StateMachineFactory());
+      getWorker().submit(() -> factory = new StateMachineFactory());
     }
     return factory;
+  }
+
+  Worker getWorker() {
+    return worker.get();
   }
 }

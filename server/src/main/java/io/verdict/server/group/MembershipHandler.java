@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class MembershipHandler {
   private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
-  /** Patterns are matched against every topic name on the event loop. */
   private static final int MAX_REGEX_LENGTH = 1_024;
 
   private final GroupLoop loop;

@@ -4,8 +4,10 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.server.group.RequestValidator.Topic;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -125,6 +127,13 @@ final class OffsetHandler {
     List<OffsetFetchResponseTopics> refusedTopics = new ArrayList<>();
     if (query.topics() != null) {
       query.topics().removeIf(requested -> !resolveFetchTopic(requested, refusedTopics));
+      // Repeating a partition must not multiply its metadata in the response.
+      Map<String, Set<Integer>> seenPartitions = new HashMap<>();
+      for (OffsetFetchRequestTopics topic : query.topics()) {
+        Set<Integer> seenIndexes =
+            seenPartitions.computeIfAbsent(topic.name(), name -> new HashSet<>());
+        topic.partitionIndexes().removeIf(index -> !seenIndexes.add(index));
+      }
     }
     Consumer<OffsetFetchResponseGroup> sink =
         result -> {

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.runtime.Worker;
 import io.verdict.server.broker.KeyedLog;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.WriteHandler;
@@ -64,7 +65,9 @@ final class PartitionCoordinator {
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
+  private final OffsetRetention retention;
   private final CoordinatorTimers timers;
+  private final PatternResolver resolver;
   private final PendingTransactions transactions;
   private final ProducerConnections producerConnections;
   private final GroupCoordinatorShard groups;
@@ -86,7 +89,8 @@ final class PartitionCoordinator {
       WriteHandler writeHandler,
       Partition partition,
       KeyedLog keyedLog,
-      StateMachineFactory factory) {
+      StateMachineFactory factory,
+      Worker worker) {
     this.context = context;
     this.partition = partition;
     this.leaderEpoch = partition.getLeaderEpoch();
@@ -102,9 +106,12 @@ final class PartitionCoordinator {
     this.joinBudget = new JoinBudget(context.loop(), heap::getLimitBytes);
     this.conflicts =
         new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
-    this.timers = new CoordinatorTimers(context.loop(), sessions, this::executeInternalWrite);
+    this.retention = factory.createRetention(context.cluster(), clock);
+    this.timers =
+        new CoordinatorTimers(context.loop(), sessions, retention, this::executeInternalWrite);
+    this.resolver = new PatternResolver(context, worker, timers);
     this.transactions = new PendingTransactions(context, writeHandler);
-    this.groups = factory.createStateMachine(context, snapshots, clock, timers);
+    this.groups = factory.createStateMachine(context, snapshots, clock, timers, resolver);
     this.topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
     this.maintenanceTimer =
         context.loop().scheduleRepeating(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
@@ -118,6 +125,7 @@ final class PartitionCoordinator {
     log.replayRecords(
         (offset, transactionId, record) -> {
           clock.restoreTime(record);
+          SubscriptionPatterns.expireMatches(record);
           applyRecord(offset, transactionId, record);
           if (record.key() instanceof OffsetCommitKey key
               && record.value() != null
@@ -167,6 +175,7 @@ final class PartitionCoordinator {
     }
     isClosed = true;
     maintenanceTimer.cancel();
+    resolver.close();
     timers.close();
     transactions.close();
     log.close();
@@ -392,7 +401,7 @@ final class PartitionCoordinator {
       result = operation.generateRecords(groups);
       records =
           transactionId == null
-              ? result.records()
+              ? retention.addDepartureTime(result.records())
               : transactions.removeDuplicates(transactionId, result.records());
       batches = log.encodeBatches(records, result.isAtomic(), context.loop().getWallClockMillis());
     } catch (RuntimeException e) {
@@ -411,6 +420,8 @@ final class PartitionCoordinator {
     }
     if (result.replayRecords()) {
       applyRecords(transactionId, records);
+    } else {
+      records.forEach(this::trackRecord);
     }
     batches.forEach(batch -> log.appendBatch(batch, transactionId, timeoutMillis));
     CompletableFuture<Void> appendFuture = result.appendFuture();
@@ -447,7 +458,13 @@ final class PartitionCoordinator {
         transactionId == null
             ? RecordBatch.NO_PRODUCER_ID
             : transactions.addRecord(transactionId, record);
-    groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, patterns.trackRecord(record));
+    groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, trackRecord(record));
+  }
+
+  /** Returns what the state machine must replay for {@code record}. */
+  private CoordinatorRecord trackRecord(CoordinatorRecord record) {
+    retention.trackRecord(record);
+    return patterns.trackRecord(record);
   }
 
   private void applyOutcome(TransactionId transactionId, boolean committed) {

@@ -87,9 +87,10 @@ final class StateMachineFactory {
       LoopContext context,
       SnapshotRegistry snapshots,
       OffsetsClock clock,
-      CoordinatorTimers timers) {
+      CoordinatorTimers timers,
+      PatternResolver resolver) {
     Plugin<Authorizer> authorizer =
-        Plugin.wrapInstance(new TopicAuthorizer(context), null, "authorizer");
+        Plugin.wrapInstance(resolver.createAuthorizer(), null, "authorizer");
     GroupCoordinatorShard.Builder builder =
         new GroupCoordinatorShard.Builder(new Config(settings, context.cluster()), groupSettings);
     builder.withAuthorizerPlugin(Optional.of(authorizer));
@@ -97,10 +98,14 @@ final class StateMachineFactory {
         .withSnapshotRegistry(snapshots)
         .withTime(clock)
         .withTimer(timers)
-        .withExecutor(timers)
+        .withExecutor(resolver)
         .withCoordinatorMetrics(createMetrics())
         .withTopicPartition(new TopicPartition(OffsetsTopic.NAME, 0))
         .build();
+  }
+
+  OffsetRetention createRetention(ClusterView cluster, OffsetsClock clock) {
+    return new OffsetRetention(clock, new Config(settings, cluster)::offsetsRetentionMs);
   }
 
   /** The state machine requires registries. These have no reporter and start no thread. */

@@ -11,6 +11,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -76,5 +77,16 @@ final class SubscriptionPatterns {
       }
     }
     return record;
+  }
+
+  /**
+   * Makes the next heartbeat resolve a loaded pattern again. Its stored time may be in the future
+   * of {@link OffsetsClock}, which would postpone every resolution in its group.
+   */
+  static void expireMatches(CoordinatorRecord record) {
+    if (record.value() != null
+        && record.value().message() instanceof ConsumerGroupRegularExpressionValue matches) {
+      matches.setTimestamp(0);
+    }
   }
 }

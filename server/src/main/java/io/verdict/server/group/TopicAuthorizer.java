@@ -1,13 +1,13 @@
 package io.verdict.server.group;
 
-import io.verdict.server.runtime.LoopContext;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Endpoint;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.server.authorizer.AclCreateResult;
 import org.apache.kafka.server.authorizer.AclDeleteResult;
 import org.apache.kafka.server.authorizer.Action;
@@ -16,19 +16,16 @@ import org.apache.kafka.server.authorizer.AuthorizationResult;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.server.authorizer.AuthorizerServerInfo;
 
-/** Lets Kafka's state machine match a subscription pattern only against permitted topics. */
-record TopicAuthorizer(LoopContext context) implements Authorizer {
+/**
+ * Reports the principal for which Kafka's state machine matches subscription patterns, and allows
+ * every topic. The ACLs are confined to the event loop, where {@link PatternResolver} applies them.
+ */
+record TopicAuthorizer(Consumer<String> onPrincipal) implements Authorizer {
   @Override
   public List<AuthorizationResult> authorize(
       AuthorizableRequestContext client, List<Action> actions) {
-    RequestValidator validator = new RequestValidator(context, client.principal().getName());
-    return actions.stream()
-        .map(
-            action ->
-                action.operation() == AclOperation.DESCRIBE
-                    && validator.mayDescribeTopic(action.resourcePattern().name()))
-        .map(isAllowed -> isAllowed ? AuthorizationResult.ALLOWED : AuthorizationResult.DENIED)
-        .toList();
+    onPrincipal.accept(client.principal().getName());
+    return Collections.nCopies(actions.size(), AuthorizationResult.ALLOWED);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupCoordinatorTest {
@@ -163,6 +165,48 @@ class GroupCoordinatorTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void keepsIdleOffsetsForTheRetentionAfterTheirSubscriberLeft(
+      boolean failOver, boolean hasOtherMember) {
+    fixture.findCoordinator();
+    configureOffsetsTopic(Map.of("retention.ms", "20000"));
+    fixture.commitOffset(1);
+    sendHeartbeat(createJoin("subscriber").setSubscribedTopicNames(List.of(TOPIC)));
+    // The expiry scans run every 20 s.
+    fixture.simulator.runFor(Duration.ofSeconds(35));
+    if (hasOtherMember) {
+      sendHeartbeat(createJoin("other").setSubscribedTopicNames(List.of("other")));
+    }
+    sendHeartbeat(createJoin("subscriber").setMemberEpoch(-1));
+    fixture.simulator.runFor(Duration.ofSeconds(10));
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
+    assertThat(fixture.waitForStableOffset()).isEqualTo(1);
+
+    fixture.simulator.runFor(Duration.ofSeconds(90));
+    assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void matchesPatternWithNewTopicAfterFailoverOfIdlePartition() {
+    fixture.commitOffset(1);
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+    ConsumerGroupHeartbeatRequestData join = createJoin("member").setSubscribedTopicRegex("in.*");
+    IntConsumer waitForTopics =
+        topicCount ->
+            fixture.repeatUntil(
+                () -> sendHeartbeat(join).assignment().topicPartitions().size(),
+                assignedCount -> assignedCount == topicCount);
+    waitForTopics.accept(1);
+
+    fixture.failOverCoordinator();
+    fixture.awaitResult(fixture.admin.createTopicAsync("invoices", 1, Map.of()));
+
+    waitForTopics.accept(2);
+  }
+
   @Test
   void keepsOffsetsWhenTheNextCoordinatorsClockIsAhead() {
     fixture.commitOffset(1);
@@ -250,5 +294,21 @@ class GroupCoordinatorTest {
   private void configureOffsetsTopic(Map<String, String> configs) {
     fixture.awaitResult(fixture.admin.configureTopicAsync(OffsetsTopic.NAME, configs, List.of()));
     fixture.simulator.runFor(Duration.ofMillis(100));
+  }
+
+  private static ConsumerGroupHeartbeatRequestData createJoin(String memberId) {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(memberId)
+        .setRebalanceTimeoutMs(1_000)
+        .setTopicPartitions(List.of());
+  }
+
+  private ConsumerGroupHeartbeatResponseData sendHeartbeat(
+      ConsumerGroupHeartbeatRequestData request) {
+    ConsumerGroupHeartbeatResponseData response =
+        fixture.callCoordinator(request, 1, ConsumerGroupHeartbeatResponseData::errorCode);
+    assertThat(response.errorCode()).isZero();
+    return response;
   }
 }

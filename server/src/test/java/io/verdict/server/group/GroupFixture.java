@@ -13,6 +13,7 @@ import io.verdict.protocol.timing.Timing;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaTransport;
+import io.verdict.server.kafka.connection.NodeResources;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -115,6 +116,10 @@ final class GroupFixture {
 
   SimulatedProcess getProcess(int nodeId) {
     return processes[nodeId];
+  }
+
+  NodeResources getResources(int nodeId) {
+    return nodes[nodeId].getKafkaNode().getResources();
   }
 
   void startNode(int nodeId) {

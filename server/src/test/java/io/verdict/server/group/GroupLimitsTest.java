@@ -3,20 +3,32 @@ package io.verdict.server.group;
 import static io.verdict.server.group.GroupFixture.GROUP;
 import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.server.broker.KeyedLog;
 import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
+import io.verdict.server.kafka.common.MemoryBudget;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +86,53 @@ class GroupLimitsTest {
   void refusesCostlySubscriptionPattern(String pattern) {
     assertThat(subscribeToPattern("first", pattern)).isEqualTo(Errors.INVALID_REGULAR_EXPRESSION);
     assertThat(subscribeToPattern("second", "[a-z._-]{1,249}")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void answersRepeatedElementsOnce() {
+    fixture.commitOffset(1);
+    OffsetFetchRequestData fetch = GroupFixture.createFetch(false);
+    fetch.setTopics(
+        Collections.nCopies(2, fetch.topics().get(0).setPartitionIndexes(List.of(0, 1, 0))));
+    assertThat(fixture.callCoordinator(fetch, 7, OffsetFetchResponseData::errorCode).topics())
+        .flatMap(topic -> topic.partitions())
+        .hasSize(2);
+
+    TopicRequest topic = new TopicRequest().setName(TOPIC).setPartitionIndexes(List.of(0));
+    DescribeProducersResponseData producers =
+        fixture.exchangeRequest(
+            1,
+            new DescribeProducersRequestData()
+                .setTopics(
+                    new DescribeProducersRequestData.TopicRequestCollection(
+                        List.of(topic, topic.duplicate()))),
+            0);
+    assertThat(producers.topics()).flatMap(result -> result.partitions()).hasSize(1);
+
+    DescribeConfigsResource resource =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(TOPIC);
+    DescribeConfigsResponseData configs =
+        fixture.exchangeRequest(
+            1, new DescribeConfigsRequestData().setResources(List.of(resource, resource)), 4);
+    assertThat(configs.results()).hasSize(1);
+  }
+
+  @Test
+  void closesConnectionInsteadOfEncodingLargeResponseBeyondBudget() {
+    fixture.awaitResult(fixture.admin.createTopicAsync("wide", 50, Map.of()));
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(commitOffsets(GROUP, "m".repeat(4_096))).isEqualTo(Errors.NONE);
+    int nodeId = fixture.findCoordinator();
+    MemoryBudget budget = fixture.getResources(nodeId).responseBudget;
+    budget.reserveBytes(2 * budget.getAvailableBytes());
+
+    assertThatThrownBy(
+            () ->
+                fixture.exchangeRequest(nodeId, GroupFixture.createFetch(false).setTopics(null), 7))
+        .hasMessageContaining("closed the connection");
+    fixture.commitOffset(1);
   }
 
   private Errors subscribeToPattern(String memberId, String pattern) {

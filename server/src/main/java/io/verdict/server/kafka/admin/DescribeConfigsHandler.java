@@ -7,8 +7,10 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.metadata.MetadataHandler;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -30,10 +32,13 @@ final class DescribeConfigsHandler implements ApiHandler<DescribeConfigsRequestD
 
   @Override
   public void handleRequest(KafkaRequest request, DescribeConfigsRequestData data) {
+    // Repeating a resource must not multiply the response. Strings resist hash collisions.
+    Set<String> seenResources = new HashSet<>();
     request.sendResponse(
         new DescribeConfigsResponseData()
             .setResults(
                 data.resources().stream()
+                    .filter(resource -> seenResources.add(resource.toString()))
                     .map(this::describeResource)
                     .collect(Collectors.toCollection(ArrayList::new))));
   }

@@ -6,7 +6,9 @@ import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Set;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
@@ -29,6 +31,8 @@ final class DescribeProducersHandler implements ApiHandler<DescribeProducersRequ
   public void handleRequest(KafkaRequest request, DescribeProducersRequestData data) {
     DescribeProducersResponseData response = new DescribeProducersResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
+    // Repeating a topic must not multiply the response.
+    Set<Integer> describedGroupIds = new HashSet<>();
     for (TopicRequest topic : data.topics()) {
       TopicResponse topicResult = new TopicResponse().setName(topic.name());
       response.topics().add(topicResult);
@@ -36,7 +40,7 @@ final class DescribeProducersHandler implements ApiHandler<DescribeProducersRequ
         int groupId = new PartitionKey(topic.name(), index).findGroupId(loop.getMetadata());
         if (groupId == PartitionKey.NO_GROUP) {
           topicResult.partitions().add(createResult(index, Errors.UNKNOWN_TOPIC_OR_PARTITION));
-        } else {
+        } else if (describedGroupIds.add(groupId)) {
           loop.<PartitionResponse>callGroupLoop(
               groupId,
               (owner, callback) -> callback.accept(describePartition(owner, groupId, index)),

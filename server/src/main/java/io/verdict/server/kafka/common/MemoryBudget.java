@@ -40,6 +40,11 @@ public final class MemoryBudget {
     reserveBytes(-byteCount);
   }
 
+  /** Returns whether {@code byteCount} is within the limit, and the new total within twice that. */
+  public boolean fitsHardLimit(long byteCount) {
+    return byteCount <= limitBytes && usedBytes.get() + byteCount - limitBytes <= limitBytes;
+  }
+
   /** Returns whether more than three quarters of this budget are in use. */
   public boolean isNearlyExhausted() {
     return usedBytes.get() > limitBytes / 4 * 3;

@@ -5,13 +5,18 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.Writable;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,9 @@ public final class KafkaRequest {
   /** Kafka Streams appends this to the client id, whatever the application configures. */
   private static final Pattern STREAMS_PRODUCER_SUFFIX =
       Pattern.compile("-StreamThread-\\d+-producer$");
+
+  /** A response up to this size is sent even when the memory for responses is exhausted. */
+  private static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
   private final int sizeBytes;
 
@@ -103,26 +111,39 @@ public final class KafkaRequest {
 
   void sendResponse(ApiMessage data, short version) {
     responseEditor.accept(data);
-    ResponseHeader responseHeader = header.toResponseHeader();
-    try {
-      response =
-          RequestUtils.serialize(
-              responseHeader.data(), responseHeader.headerVersion(), data, version);
-    } catch (RuntimeException e) {
-      // A response echoes client input, such as a string that its own encoding cannot hold.
-      connection.closeAfterError("Cannot encode the response to " + header.apiKey(), e);
-    }
-    completeRequest();
+    encodeResponse(
+        cache -> data.size(cache, version), (output, cache) -> data.write(output, cache, version));
   }
 
   /** As {@link #sendResponse(ApiMessage)}, for a body that is encoded in the request's version. */
   public void sendEncodedResponse(ByteBuffer body) {
-    ResponseHeader responseHeader = header.toResponseHeader();
-    ByteBuffer prefix =
-        MessageUtil.toByteBufferAccessor(responseHeader.data(), responseHeader.headerVersion())
-            .buffer();
-    response =
-        ByteBuffer.allocate(prefix.remaining() + body.remaining()).put(prefix).put(body).flip();
+    encodeResponse(cache -> body.remaining(), (output, cache) -> output.writeByteBuffer(body));
+  }
+
+  private void encodeResponse(
+      ToIntFunction<ObjectSerializationCache> computeBodySize,
+      BiConsumer<Writable, ObjectSerializationCache> writeBody) {
+    try {
+      ObjectSerializationCache cache = new ObjectSerializationCache();
+      int bodyBytes = computeBodySize.applyAsInt(cache);
+      // A fetch has reserved its records before it read them.
+      if (bodyBytes > SMALL_RESPONSE_BYTES
+          && header.apiKey() != ApiKeys.FETCH
+          && !connection.loop.node.responseBudget.fitsHardLimit(bodyBytes)) {
+        throw new InvalidRequestException(bodyBytes + " bytes exceed the memory for responses");
+      }
+      ResponseHeader responseHeader = header.toResponseHeader();
+      ByteBuffer buffer =
+          ByteBuffer.allocate(
+              responseHeader.data().size(cache, responseHeader.headerVersion()) + bodyBytes);
+      Writable output = new ByteBufferAccessor(buffer);
+      responseHeader.data().write(output, cache, responseHeader.headerVersion());
+      writeBody.accept(output, cache);
+      response = buffer.flip();
+    } catch (RuntimeException e) {
+      // A response echoes client input, such as a string that its own encoding cannot hold.
+      connection.closeAfterError("Cannot encode the response to " + header.apiKey(), e);
+    }
     completeRequest();
   }
 
