@@ -4,6 +4,7 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.runtime.LoopContext;
@@ -174,6 +175,7 @@ final class AdminHandler {
             names.size(),
             parts -> {
               DeleteGroupsResponseData response = new DeleteGroupsResponseData();
+              KafkaTables.reserveCapacity(response.results(), names.size());
               // An element belongs to one collection.
               parts.forEach(
                   part -> part.forEach(result -> response.results().add(result.duplicate())));

@@ -4,6 +4,7 @@ import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
@@ -39,6 +40,7 @@ final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequestData> {
   @Override
   public void handleRequest(KafkaRequest request, CreateTopicsRequestData data) {
     CreateTopicsResponseData response = new CreateTopicsResponseData();
+    KafkaTables.reserveCapacity(response.topics(), data.topics().size());
     AdminForwarder forwarder = new AdminForwarder(request);
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (CreatableTopic topic : data.topics()) {

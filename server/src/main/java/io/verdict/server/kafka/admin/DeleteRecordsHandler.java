@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.PartitionCleaner;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
@@ -46,16 +47,17 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
   @Override
   public void handleRequest(KafkaRequest request, DeleteRecordsRequestData data) {
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+    KafkaTables.reserveCapacity(response.topics(), data.topics().size());
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     SendTimeBounds sendTime = request.getConnection().getSendTime();
     for (DeleteRecordsTopic topic : data.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(topicResult);
+      KafkaTables.reserveCapacity(topicResult.partitions(), topic.partitions().size());
       for (DeleteRecordsPartition deletion : topic.partitions()) {
         int index = deletion.partitionIndex();
-        DeleteRecordsPartitionResult target =
-            new DeleteRecordsPartitionResult().setPartitionIndex(index);
-        topicResult.partitions().add(target);
+        DeleteRecordsPartitionResult target = new DeleteRecordsPartitionResult();
+        KafkaTables.appendByIndex(topicResult.partitions(), target::setPartitionIndex, index);
         Consumer<Result> callback =
             pending.addPart(
                 result ->

@@ -1,6 +1,7 @@
 package io.verdict.server.kafka.admin;
 
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaRequest;
@@ -16,6 +17,7 @@ final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequestData> {
   @Override
   public void handleRequest(KafkaRequest request, DeleteTopicsRequestData data) {
     DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+    KafkaTables.reserveCapacity(response.responses(), data.topicNames().size());
     AdminForwarder forwarder = new AdminForwarder(request);
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (String name : new LinkedHashSet<>(data.topicNames())) {

@@ -32,6 +32,7 @@ public final class KafkaLoop {
   public final TransactionCoordinators coordinators;
 
   private final LoopContext context;
+  private final TaskQueue taskQueue;
   private final @Nullable Broker broker;
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
 
@@ -45,6 +46,7 @@ public final class KafkaLoop {
   public KafkaLoop(NodeResources node, LoopContext context, @Nullable Broker broker) {
     this.node = node;
     this.context = context;
+    this.taskQueue = new TaskQueue(context.loop());
     this.broker = broker;
     for (int loopIndex = 0; loopIndex < context.loopCount(); loopIndex++) {
       outboxes.add(new ArrayList<>());
@@ -152,7 +154,8 @@ public final class KafkaLoop {
 
   private void runTasks(List<Consumer<KafkaLoop>> tasks) {
     for (Consumer<KafkaLoop> task : tasks) {
-      task.accept(this);
+      taskQueue.addTask(() -> task.accept(this));
     }
+    taskQueue.runTasks();
   }
 }

@@ -1,11 +1,14 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.server.kafka.common.KafkaTables;
+import io.verdict.server.kafka.common.PartitionResults;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -103,37 +106,45 @@ final class RequestDenial {
     Collection<Object> elements = api.getElements().apply(data);
     List<Object> permittedElements = new ArrayList<>();
     List<Object> deniedResults = new ArrayList<>();
-    for (Object element : takeElements(elements)) {
+    for (Object element : KafkaTables.takeElements(elements)) {
       elements.add(element);
       Errors error = guard.checkRequest(apiKey, data);
       if (error == Errors.NONE) {
         permittedElements.add(element);
       } else {
         deniedResults.addAll(
-            takeElements(api.getResults().apply(createErrorResponse(request, data, error))));
+            KafkaTables.takeElements(
+                api.getResults().apply(createErrorResponse(request, data, error))));
       }
       elements.remove(element);
     }
     elements.addAll(permittedElements);
-    request.setResponseEditor(response -> api.getResults().apply(response).addAll(deniedResults));
+    request.setResponseEditor(
+        response -> KafkaTables.addElements(api.getResults().apply(response), deniedResults));
     handler.handleRequest(request, data);
   }
 
   private static ApiMessage createErrorResponse(
       KafkaRequest request, ApiMessage data, Errors error) {
+    // Kafka's own code would take cubic time for colliding keys; see KafkaTables.
+    if (data instanceof AddPartitionsToTxnRequestData addition) {
+      return PartitionResults.createResponse(addition, error);
+    } else if (data instanceof DeleteRecordsRequestData deletion) {
+      return PartitionResults.createResponse(deletion, error);
+    } else if (data instanceof CreateTopicsRequestData creation) {
+      for (var topic : creation.topics()) {
+        topic.assignments().clear();
+        topic.configs().clear();
+      }
+    } else if (data instanceof IncrementalAlterConfigsRequestData alteration) {
+      alteration.resources().forEach(resource -> resource.configs().clear());
+    }
     short version = request.getVersion();
     return AbstractRequest.parseRequest(
             request.getHeader().apiKey(), version, MessageUtil.toByteBufferAccessor(data, version))
         .request
         .getErrorResponse(error.exception())
         .data();
-  }
-
-  /** Kafka's collections link their elements, which {@code clear} would leave unusable. */
-  private static List<Object> takeElements(Collection<Object> elements) {
-    List<Object> taken = new ArrayList<>(elements);
-    elements.removeIf(element -> true);
-    return taken;
   }
 
   @SuppressWarnings("unchecked") // An element only moves between collections of its own type.

@@ -1,13 +1,42 @@
 package io.verdict.server.kafka.connection;
 
+import io.verdict.server.kafka.common.KafkaTables;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.agrona.collections.Int2IntHashMap;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /**
  * Decodes one request with Kafka's generated parsers, and limits its number of elements. The frame
@@ -18,13 +47,45 @@ public final class RequestReader extends ByteBufferAccessor {
   public static final int MAX_ELEMENT_COUNT = 50_000;
 
   /**
-   * Kafka keeps some arrays of requests and responses in hash tables whose growth takes cubic time
-   * if the keys are equal or collide: 0.7 s for this many.
+   * Kafka keeps some arrays of requests and responses in hash tables, which take quadratic time if
+   * the keys are equal or collide.
    */
   private static final int MAX_HASHED_COUNT = 1_000;
 
   /** The limit on a cluster's topics. The Metadata handler allocates its hash table only once. */
   private static final int MAX_METADATA_TOPIC_COUNT = 10_000;
+
+  /** Kafka's coordinator copies the table of a member's protocols, which takes cubic time. */
+  private static final int MAX_PROTOCOL_COUNT = 100;
+
+  /** An array that a structure of type {@code S} keeps in a hash table. */
+  private record HashedArray<S, E extends ImplicitLinkedHashCollection.Element>(
+      Function<S, ImplicitLinkedHashCollection<E>> getTable,
+      BiFunction<RequestReader, Short, E> readElement) {
+    /** Reads {@code count} elements, and returns the action that adds them to their structure. */
+    Consumer<S> readElements(RequestReader reader, short version, int count) {
+      List<E> elements = new ArrayList<>();
+      for (int index = 0; index < count; index++) {
+        elements.add(readElement.apply(reader, version));
+      }
+      return structure -> KafkaTables.addElements(getTable.apply(structure), elements);
+    }
+  }
+
+  /** Stops a parser at an array, before it creates the table. */
+  private static final class ArrayReachedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ArrayReachedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** The end of each array that has been read, by its start. A parser finds these arrays empty. */
+  private final Int2IntHashMap skippedArrayEnds = new Int2IntHashMap(-1);
+
+  private boolean stopsAtArray;
+  private int lastLengthPosition;
 
   private int maxElementCount = MAX_ELEMENT_COUNT;
   private int maxNextArrayLength = MAX_ELEMENT_COUNT;
@@ -54,8 +115,8 @@ public final class RequestReader extends ByteBufferAccessor {
           DESCRIBE_PRODUCERS,
           DELETE_RECORDS ->
           maxNextArrayLength = MAX_HASHED_COUNT;
-      case JOIN_GROUP,
-          DELETE_GROUPS,
+      case JOIN_GROUP -> maxElementCount = MAX_PROTOCOL_COUNT;
+      case DELETE_GROUPS,
           CREATE_TOPICS,
           DELETE_TOPICS,
           CREATE_PARTITIONS,
@@ -64,21 +125,138 @@ public final class RequestReader extends ByteBufferAccessor {
       case METADATA -> maxElementCount = MAX_METADATA_TOPIC_COUNT;
       default -> {}
     }
-    ApiMessage body = header.apiKey().messageType.newRequest();
-    body.read(this, header.apiVersion());
-    return body;
+    short version = header.apiVersion();
+    return switch (header.apiKey()) {
+      case PRODUCE ->
+          readStructure(
+              version,
+              ProduceRequestData::new,
+              List.of(new HashedArray<>(ProduceRequestData::topicData, TopicProduceData::new)));
+      case ADD_PARTITIONS_TO_TXN ->
+          readStructure(
+              version,
+              AddPartitionsToTxnRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      AddPartitionsToTxnRequestData::v3AndBelowTopics,
+                      AddPartitionsToTxnTopic::new)));
+      case OFFSET_FOR_LEADER_EPOCH ->
+          readStructure(
+              version,
+              OffsetForLeaderEpochRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      OffsetForLeaderEpochRequestData::topics, OffsetForLeaderTopic::new)));
+      case OFFSET_DELETE ->
+          readStructure(
+              version,
+              OffsetDeleteRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      OffsetDeleteRequestData::topics, OffsetDeleteRequestTopic::new)));
+      case DESCRIBE_PRODUCERS ->
+          readStructure(
+              version,
+              DescribeProducersRequestData::new,
+              List.of(new HashedArray<>(DescribeProducersRequestData::topics, TopicRequest::new)));
+      case JOIN_GROUP ->
+          readStructure(
+              version,
+              JoinGroupRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      JoinGroupRequestData::protocols, JoinGroupRequestProtocol::new)));
+      case CREATE_PARTITIONS ->
+          readStructure(
+              version,
+              CreatePartitionsRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      CreatePartitionsRequestData::topics, CreatePartitionsTopic::new)));
+      case CREATE_TOPICS ->
+          readStructure(
+              version,
+              CreateTopicsRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      CreateTopicsRequestData::topics, RequestReader::readCreatableTopic)));
+      case INCREMENTAL_ALTER_CONFIGS ->
+          readStructure(
+              version,
+              IncrementalAlterConfigsRequestData::new,
+              List.of(
+                  new HashedArray<>(
+                      IncrementalAlterConfigsRequestData::resources,
+                      RequestReader::readConfigResource)));
+
+      default -> {
+        ApiMessage body = header.apiKey().messageType.newRequest();
+        body.read(this, version);
+        yield body;
+      }
+    };
+  }
+
+  private CreatableTopic readCreatableTopic(short version) {
+    return readStructure(
+        version,
+        CreatableTopic::new,
+        List.of(
+            new HashedArray<>(CreatableTopic::assignments, CreatableReplicaAssignment::new),
+            new HashedArray<>(CreatableTopic::configs, CreatableTopicConfig::new)));
+  }
+
+  private AlterConfigsResource readConfigResource(short version) {
+    return readStructure(
+        version,
+        AlterConfigsResource::new,
+        List.of(new HashedArray<>(AlterConfigsResource::configs, AlterableConfig::new)));
+  }
+
+  /**
+   * Reads a structure whose first arrays are {@code arrays}. Kafka's parser makes each table grow
+   * once, so those arrays are read here, and the parser starts again without them.
+   */
+  private <S> S readStructure(
+      short version, BiFunction<RequestReader, Short, S> parser, List<HashedArray<S, ?>> arrays) {
+    int startPosition = buffer().position();
+    List<Consumer<S>> additions = new ArrayList<>();
+    while (true) {
+      buffer().position(startPosition);
+      stopsAtArray = additions.size() < arrays.size();
+      try {
+        S structure = parser.apply(this, version);
+        additions.forEach(addition -> addition.accept(structure));
+        return structure;
+      } catch (ArrayReachedException reached) {
+        stopsAtArray = false;
+        int arrayPosition = lastLengthPosition;
+        additions.add(arrays.get(additions.size()).readElements(this, version, lastLength));
+        skippedArrayEnds.put(arrayPosition, buffer().position());
+      }
+    }
+  }
+
+  /** Returns whether an array that has been read starts here, and if so skips it. */
+  private boolean skipArray() {
+    lastLengthPosition = buffer().position();
+    int endPosition = skippedArrayEnds.get(lastLengthPosition);
+    if (endPosition >= 0) {
+      buffer().position(endPosition);
+    }
+    return endPosition >= 0;
   }
 
   @Override
   public int readInt() {
-    lastLength = super.readInt();
+    lastLength = skipArray() ? 0 : super.readInt();
     return lastLength;
   }
 
   /** A compact array's prefix is its length plus one. */
   @Override
   public int readUnsignedVarint() {
-    int value = super.readUnsignedVarint();
+    int value = skipArray() ? 1 : super.readUnsignedVarint();
     lastLength = value - 1;
     return value;
   }
@@ -90,6 +268,9 @@ public final class RequestReader extends ByteBufferAccessor {
     checkCount(elementCount, maxElementCount);
     checkCount(lastLength, maxNextArrayLength);
     maxNextArrayLength = MAX_ELEMENT_COUNT;
+    if (stopsAtArray && !skippedArrayEnds.containsKey(lastLengthPosition)) {
+      throw new ArrayReachedException();
+    }
     return super.remaining();
   }
 

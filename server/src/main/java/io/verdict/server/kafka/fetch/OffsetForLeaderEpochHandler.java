@@ -3,6 +3,7 @@ package io.verdict.server.kafka.fetch;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.EpochOffset;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
@@ -33,6 +34,7 @@ final class OffsetForLeaderEpochHandler implements ApiHandler<OffsetForLeaderEpo
   @Override
   public void handleRequest(KafkaRequest request, OffsetForLeaderEpochRequestData data) {
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+    KafkaTables.reserveCapacity(response.topics(), data.topics().size());
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     for (OffsetForLeaderTopic topic : data.topics()) {
       OffsetForLeaderTopicResult topicResult =

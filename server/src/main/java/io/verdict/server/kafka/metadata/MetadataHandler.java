@@ -9,6 +9,7 @@ import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
@@ -26,7 +27,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Describes the live brokers and the requested topics. It never creates a topic. */
@@ -111,12 +111,12 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       }
     }
     if (data.topics() == null || (request.getVersion() == 0 && data.topics().isEmpty())) {
-      response.setTopics(new MetadataResponseTopicCollection(metadata.getTopics().size()));
+      KafkaTables.reserveCapacity(response.topics(), metadata.getTopics().size());
       metadata.getTopics().stream()
           .filter(topic -> mayDescribe(request, topic.name()))
-          .forEach(topic -> response.topics().add(describeTopic(reachability, topic)));
+          .forEach(topic -> addTopic(response, describeTopic(reachability, topic)));
     } else {
-      response.setTopics(new MetadataResponseTopicCollection(data.topics().size()));
+      KafkaTables.reserveCapacity(response.topics(), data.topics().size());
       // A topic is described once, so that repeating its name cannot multiply the response.
       Set<UUID> describedTopicIds = new HashSet<>();
       Set<PartitionKey> requestedKeys = new HashSet<>();
@@ -133,15 +133,14 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         String name =
             topic != null ? topic.name() : hasTopicName(requested) ? requested.name() : null;
         if (name != null && !mayDescribe(request, name)) {
-          response
-              .topics()
-              .add(
-                  describeUnknownTopic(requested, request.getVersion())
-                      .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+          addTopic(
+              response,
+              describeUnknownTopic(requested, request.getVersion())
+                  .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
         } else if (topic == null) {
-          response.topics().add(describeUnknownTopic(requested, request.getVersion()));
+          addTopic(response, describeUnknownTopic(requested, request.getVersion()));
         } else if (describedTopicIds.add(topic.topicId())) {
-          response.topics().add(describeTopic(reachability, topic));
+          addTopic(response, describeTopic(reachability, topic));
         }
       }
     }
@@ -237,5 +236,9 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       (reachability.isReachable(nodeId) ? result.isrNodes() : result.offlineReplicas()).add(nodeId);
     }
     return result;
+  }
+
+  private static void addTopic(MetadataResponseData response, MetadataResponseTopic topic) {
+    KafkaTables.appendByName(response.topics(), topic::setName, topic.name());
   }
 }

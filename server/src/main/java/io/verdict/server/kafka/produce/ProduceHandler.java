@@ -12,6 +12,7 @@ import io.verdict.server.broker.RecordBatches;
 import io.verdict.server.broker.SequenceRules;
 import io.verdict.server.broker.WriteCallback;
 import io.verdict.server.broker.WriteRegistrar;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
@@ -70,6 +71,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     BatchPipelines pipelines =
         connection.getAttachment(BatchPipelines.class, () -> new BatchPipelines(connection::close));
     ProduceResponseData response = new ProduceResponseData();
+    KafkaTables.reserveCapacity(response.responses(), data.topicData().size());
     PendingResponse pending = new PendingResponse(() -> sendResponse(request, data, response));
     for (TopicProduceData topic : data.topicData()) {
       TopicProduceResponse topicResponse =

@@ -7,6 +7,7 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.kafka.common.PartitionResults;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
@@ -17,11 +18,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
-import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResultCollection;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -69,26 +65,7 @@ final class TransactionV1Handler {
         request,
         data.v3AndBelowTransactionalId(),
         data.v3AndBelowProducerId(),
-        error -> {
-          AddPartitionsToTxnResponseData response = new AddPartitionsToTxnResponseData();
-          for (AddPartitionsToTxnTopic topic : data.v3AndBelowTopics()) {
-            var result = new AddPartitionsToTxnTopicResult().setName(topic.name());
-            result.setResultsByPartition(
-                new AddPartitionsToTxnPartitionResultCollection(topic.partitions().size()));
-            topic.partitions().stream()
-                .distinct()
-                .forEach(
-                    index ->
-                        result
-                            .resultsByPartition()
-                            .add(
-                                new AddPartitionsToTxnPartitionResult()
-                                    .setPartitionIndex(index)
-                                    .setPartitionErrorCode(error.code())));
-            response.resultsByTopicV3AndBelow().add(result);
-          }
-          request.sendResponse(response);
-        });
+        error -> request.sendResponse(PartitionResults.createResponse(data, error)));
   }
 
   void addOffsets(KafkaRequest request, AddOffsetsToTxnRequestData data) {
