@@ -185,7 +185,8 @@ class GroupCoordinatorTest {
     }
     assertThat(fixture.waitForStableOffset()).isEqualTo(1);
 
-    fixture.simulator.runFor(Duration.ofSeconds(90));
+    // Each change of the coordinator, also the one back, resumes the clock at the last commit.
+    fixture.simulator.runFor(Duration.ofMinutes(4));
     assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
   }
 
