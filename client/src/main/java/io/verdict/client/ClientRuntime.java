@@ -88,7 +88,8 @@ final class ClientRuntime {
   }
 
   /** Returns a future for the event loop to complete, which fails if that loop stops first. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The action only releases memory.
+  // The action only releases memory, and futures are compared by identity.
+  @SuppressWarnings({"FutureReturnValueIgnored", "CollectionUndefinedEquality"})
   <T> CompletableFuture<T> createFuture() {
     CompletableFuture<T> future = new CompletableFuture<>();
     pendingFutures.add(future);
