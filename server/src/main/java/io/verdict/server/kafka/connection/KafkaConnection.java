@@ -245,6 +245,10 @@ public final class KafkaConnection {
       // A client retries after a disconnection, but treats a denial as fatal.
       throw new InvalidRequestException("The node has not received the ACLs yet");
     }
+    if (apiKey != ApiKeys.API_VERSIONS && !loop.getContext().cluster().isMetadataCaughtUp()) {
+      // Outdated metadata would deny existing topics, and a list of topics has no error code.
+      throw new InvalidRequestException("The node has not received the current metadata yet");
+    }
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
       ApiMessage data = reader.readBody(request.getHeader());
