@@ -300,7 +300,9 @@ class KafkaProtocolIT {
     assertThat(produceTransactional("recreated", producerId, 0).errorCode()).isZero();
     admin.deleteTopic("recreated");
     createTopic("recreated", 1);
-    assertThat(produceTransactional("recreated", producerId, 0).errorCode()).isZero();
+    assertThat(Errors.forCode(produceTransactional("recreated", producerId, 0).errorCode()))
+        .as("a write before or after the deleted partition's abort request")
+        .isIn(Errors.NONE, Errors.TRANSACTION_ABORTABLE);
 
     assertThat(endTransaction("recreated", producerId, 0, true).errorCode())
         .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());

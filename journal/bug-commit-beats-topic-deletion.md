@@ -1,0 +1,10 @@
+# A stock commit succeeded after one of its topics was deleted
+
+Found by reading. A new shard leader knew a stock transaction's partitions only from inquiries, and a deleted partition sends none, so
+the commit could win against that partition's abort request.
+
+The shard now checks the logged [registrations](bug-held-commit-loses-flink-checkpoint.md), at no further cost. As for a native commit, it uses its own node's metadata.
+So a commit that is decided before that node has applied the deletion is still ordered before it; excluding that would put the metadata
+leader on every commit's path.
+
+Test: `RegisteredTransactionTest.abortsAfterATopicDeletionThatNoPartitionReports`.

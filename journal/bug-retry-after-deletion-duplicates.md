@@ -1,0 +1,13 @@
+# A retry was written again after its original was deleted
+
+An independent tester of the clients withheld a Produce response until retention had deleted the batch. The leader could not compare the
+contents, and refused the retry. The Java client then wrote it under a new epoch.
+
+The sequence state proves that those sequences were stored. The Java client and librdkafka never reuse them for other records, so their retry
+now succeeds, on a compacted topic too: with its offset if it is the latest batch, and otherwise as `DUPLICATE_SEQUENCE_NUMBER`. Other clients
+may reuse sequences, and would lose records, so they are still refused. Digests in the sequence state were rejected: they change the partition
+snapshot, and must be computed for every batch.
+
+A retry was also refused after `max.message.bytes` was lowered, or compaction required keys. A batch with used sequences is now exempt from both.
+
+Tests: `IdempotentSequenceTest.retryOfADeletedBatchSucceeds` and `retryIsExemptFromAChangedSetting`.
