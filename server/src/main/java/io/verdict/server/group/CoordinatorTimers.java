@@ -1,8 +1,10 @@
 package io.verdict.server.group;
 
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.net.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +20,7 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord> {
   private static final long RETRY_BACKOFF_MILLIS = 500;
 
   private final EventLoop loop;
+  private final ClusterView cluster;
   private final SessionTracker sessions;
   private final OffsetRetention retention;
   private final OperationExecutor executor;
@@ -34,12 +37,14 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord> {
 
   CoordinatorTimers(
       EventLoop loop,
+      ClusterView cluster,
       SessionTracker sessions,
       OffsetRetention retention,
       OperationExecutor executor) {
     this.retention = retention;
     this.sessions = sessions;
     this.loop = loop;
+    this.cluster = cluster;
     this.executor = executor;
   }
 
@@ -67,7 +72,9 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord> {
           key,
           loop.schedule(
               sessions.startTimer(key, Math.max(0, unit.toNanos(delay))),
-              () -> runOperation(key, retry, retryBackoffMillis, operation)));
+              () ->
+                  handleTimeout(
+                      key, () -> runOperation(key, retry, retryBackoffMillis, operation))));
     }
   }
 
@@ -101,6 +108,26 @@ final class CoordinatorTimers implements CoordinatorTimer<CoordinatorRecord> {
     isClosed = true;
     timers.values().forEach(EventLoop.Timer::cancel);
     timers.clear();
+  }
+
+  /** An expiry scan waits for confirmed metadata, since the retention may have been raised. */
+  private void handleTimeout(String key, Runnable operation) {
+    if (!key.equals(EXPIRY_SCAN_KEY)) {
+      operation.run();
+      return;
+    }
+    EventLoop.Timer timer = timers.get(key);
+    cluster.confirmMetadata(
+        isConfirmed -> {
+          if (!Objects.equals(timers.get(key), timer)) {
+            return; // The scan was cancelled.
+          }
+          if (isConfirmed) {
+            operation.run();
+          } else {
+            handleTimeout(key, operation);
+          }
+        });
   }
 
   /**

@@ -108,7 +108,8 @@ final class PartitionCoordinator {
         new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
     this.retention = factory.createRetention(context.cluster(), clock);
     this.timers =
-        new CoordinatorTimers(context.loop(), sessions, retention, this::executeInternalWrite);
+        new CoordinatorTimers(
+            context.loop(), context.cluster(), sessions, retention, this::executeInternalWrite);
     this.resolver = new PatternResolver(context, worker, timers);
     this.transactions = new PendingTransactions(context, writeHandler);
     this.groups = factory.createStateMachine(context, snapshots, clock, timers, resolver);

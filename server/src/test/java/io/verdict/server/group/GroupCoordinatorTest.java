@@ -150,6 +150,26 @@ class GroupCoordinatorTest {
   }
 
   @Test
+  void expiresNoOffsetsByARetentionThatWasWithdrawn() {
+    fixture.findCoordinator();
+    configureOffsetsTopic(Map.of("retention.ms", "10000"));
+    fixture.commitOffset(1);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      fixture
+          .simulator
+          .getNetwork()
+          .blockLink(GroupFixture.getHost(0), GroupFixture.getHost(brokerId));
+    }
+
+    configureOffsetsTopic(Map.of("retention.ms", "-1"));
+    fixture.simulator.runFor(Duration.ofSeconds(30));
+    fixture.simulator.getNetwork().healLinks();
+    fixture.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(1);
+  }
+
+  @Test
   void expiresOffsetsAfterRetentionButNotAfterClockStep() {
     fixture.findCoordinator();
     configureOffsetsTopic(Map.of("retention.ms", "10000"));
