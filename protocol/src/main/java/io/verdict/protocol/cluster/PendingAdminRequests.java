@@ -54,6 +54,8 @@ final class PendingAdminRequests implements ClusterView.Listener {
               request.failRequest(
                   ErrorCode.OVERLOADED, MAX_PENDING_COUNT + " admin requests are pending"));
     } else {
+      // The caller's own timeout would otherwise expire first, and hide the leader's refusal.
+      request.timeoutTimer = loop.schedule(Math.max(0, timeoutNanos), request::checkTimeout);
       retries.startRequest(request);
     }
   }
@@ -106,6 +108,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
     final boolean isDelegated;
     RequestOrder order;
 
+    EventLoop.@Nullable Timer timeoutTimer;
     @Nullable String lastRefusal;
     @Nullable AdminResponse response;
 
@@ -193,6 +196,9 @@ final class PendingAdminRequests implements ClusterView.Listener {
 
     private void completeRequest(AdminResponse result) {
       if (requests.remove(requestId) != null) {
+        if (timeoutTimer != null) {
+          timeoutTimer.cancel();
+        }
         retries.removeRequest(this);
         callback.accept(result);
       }

@@ -3,6 +3,7 @@ package io.verdict.protocol.net;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public interface Network extends AutoCloseable {
 
   /** Sets the identity presented in later handshakes. Clients have none, which is the default. */
   void setLocalIdentity(@Nullable NodeIdentity identity);
+
+  /** Sets the listener, called on any thread, for nodes of another cluster that are rejected. */
+  void setForeignNodeListener(Consumer<NodeIdentity> listener);
 
   /**
    * Accepts connections at {@code address} until the result is closed, which leaves accepted

@@ -19,6 +19,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.PacketCounts;
+import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Authenticator;
 import java.io.Closeable;
 import java.io.IOException;
@@ -65,6 +66,7 @@ public final class NettyNetwork implements Network {
   private volatile @Nullable Authenticator authenticator;
   private volatile ClientLimits clientLimits = ClientLimits.createUnlimited();
   private volatile @Nullable NodeIdentity identity;
+  private volatile Consumer<NodeIdentity> foreignNodeListener = node -> {};
   private volatile KafkaChannelHandler kafkaHandler = (channel, loopIndex, loop) -> channel.close();
 
   private volatile ChannelInterceptor interceptor = (channel, remoteNode, loop) -> {};
@@ -135,6 +137,20 @@ public final class NettyNetwork implements Network {
   @Override
   public void setLocalIdentity(@Nullable NodeIdentity identity) {
     this.identity = identity;
+  }
+
+  @Override
+  public void setForeignNodeListener(Consumer<NodeIdentity> listener) {
+    foreignNodeListener = listener;
+  }
+
+  /** As {@link TransportRules#findIdentityConflict}, for a node that connects to this one. */
+  @Nullable String checkInitiator(@Nullable NodeIdentity initiator) {
+    String conflict = TransportRules.findIdentityConflict(identity, initiator);
+    if (conflict != null && initiator != null) {
+      foreignNodeListener.accept(initiator);
+    }
+    return conflict;
   }
 
   /**

@@ -12,7 +12,6 @@ import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.ScramExchange;
 import java.io.IOException;
@@ -210,7 +209,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                     hello.maxWireVersion(),
                     Handshake.MIN_WIRE_VERSION,
                     Handshake.MAX_WIRE_VERSION)
-            : TransportRules.findIdentityConflict(endpoint.node(), hello.endpoint().node());
+            : targetLoop.network.checkInitiator(hello.endpoint().node());
     if (conflict != null) {
       rejectChannel(channel, conflict);
       return;

@@ -13,6 +13,11 @@ public record NodeTiming(Timing timing) {
     return 2 * getWitnessTimeoutNanos();
   }
 
+  /** Returns how long a node of another cluster counts as running after it last connected. */
+  public long getForeignNodeTimeoutNanos() {
+    return 10 * getWitnessTimeoutNanos();
+  }
+
   /** Returns how long a stopping node waits for its leaderships to move, through an election. */
   public long getHandoverTimeoutNanos() {
     return 6 * timing.getDurableResponseNanos();

@@ -57,6 +57,8 @@ public final class Controller {
   private final Consumer<Replica> leadershipListener;
   private final Replica replica;
 
+  private @Nullable MetadataRestore restore;
+
   /** Exists only while this node leads the metadata log. */
   private @Nullable MetadataLeader leader;
 
@@ -95,6 +97,11 @@ public final class Controller {
     loop.scheduleRepeating(REACHABILITY_INTERVAL_NANOS, this::reportReachability);
     loop.scheduleRepeating(timing.getReportIntervalNanos(), liveness::recordLeaderCounts);
     loop.scheduleRepeating(RETENTION_INTERVAL_NANOS, this::trimLog);
+  }
+
+  /** Must be called in the iteration that creates the controller. */
+  public void setRestore(MetadataRestore restore) {
+    this.restore = restore;
   }
 
   public Replica getReplica() {
@@ -248,6 +255,7 @@ public final class Controller {
               traffic,
               new ClusterSettingsPlanner(
                   context.cluster(), state.getImage(), config.maxClusterVersion()),
+              restore,
               config,
               timing);
       leadershipListener.accept(ownReplica);

@@ -61,6 +61,7 @@ final class MetadataLeader {
   private final AdminValidator adminValidator;
   private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
+  private final @Nullable MetadataRestore restore;
   private final Map<UUID, QueuedRequest> queue = new LinkedHashMap<>();
   private final Int2IntCounterMap betterReachabilityCounts = new Int2IntCounterMap(0);
 
@@ -85,9 +86,11 @@ final class MetadataLeader {
       BrokerLiveness liveness,
       PartitionTraffic traffic,
       ClusterSettingsPlanner settingsPlanner,
+      @Nullable MetadataRestore restore,
       ControllerConfig config,
       ReplicationTiming timing) {
     this.settingsPlanner = settingsPlanner;
+    this.restore = restore;
     this.loop = loop;
     this.replica = replica;
     this.state = state;
@@ -209,6 +212,10 @@ final class MetadataLeader {
 
   private void proposeNextEntry() {
     proposalScheduled = false;
+    if (restore != null && canAppend()) {
+      appendChanges(
+          restore.planChanges(state.getImage(), replica, loop.getWallClockMillis()), null);
+    }
     if (leaderScanDue && canAppend()) {
       appendChanges(settingsPlanner.planChanges(), null);
     }

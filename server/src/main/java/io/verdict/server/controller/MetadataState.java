@@ -1,6 +1,5 @@
 package io.verdict.server.controller;
 
-import com.google.common.collect.Iterables;
 import io.verdict.protocol.metadata.MetadataImage;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,6 +77,7 @@ final class MetadataState {
     recentRequestIds.addAll(state.recentRequestIds());
     recovering =
         !recentRequestIds.isEmpty()
-            && isRecoveryRequestId(Iterables.getLast(state.recentRequestIds()));
+            && isRecoveryRequestId(
+                state.recentRequestIds().get(state.recentRequestIds().size() - 1));
   }
 }

@@ -2,10 +2,12 @@ package io.verdict.server.group;
 
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.group.RequestValidator.Topic;
+import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +30,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
-import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 
@@ -186,10 +187,11 @@ final class OffsetHandler {
 
   void deleteOffsets(OffsetDeleteRequestData data) {
     Errors refusal = validator.checkGroup(Operation.DELETE, data.groupId());
-    OffsetDeleteResponse.Builder response = new OffsetDeleteResponse.Builder();
+    Map<String, Map<Integer, Short>> errorsByTopic = new LinkedHashMap<>();
     Set<TopicPartition> seenPartitions = new HashSet<>();
     for (OffsetDeleteRequestTopic requested : data.topics()) {
-      // The response is a hash table, in which equal partitions would take cubic time.
+      // The coordinator's response is a hash table, in which equal partitions would take cubic
+      // time.
       requested
           .partitions()
           .removeIf(
@@ -200,11 +202,19 @@ final class OffsetHandler {
       topic.removeInvalidPartitions(
           requested.partitions(),
           partition -> partition.partitionIndex(),
-          (error, index) -> response.addPartition(topic.name(), index, error));
+          (error, index) ->
+              errorsByTopic
+                  .computeIfAbsent(topic.name(), unused -> new LinkedHashMap<>())
+                  .put(index, error.code()));
     }
+    KafkaTables.addElements(
+        data.topics(),
+        KafkaTables.takeElements(data.topics()).stream()
+            .filter(topic -> !topic.partitions().isEmpty())
+            .toList());
     Reply<OffsetDeleteResponseData> reply =
         new Reply<>(
-            result -> request.sendResponse(response.merge(result).build().data()),
+            result -> request.sendResponse(addErrors(result, errorsByTopic)),
             error -> new OffsetDeleteResponseData().setErrorCode(error.error().code()));
     loop.changeOffsets(
         request,
@@ -213,5 +223,36 @@ final class OffsetHandler {
         data.groupId(),
         reply,
         groups -> groups.deleteOffsets(client, data));
+  }
+
+  private static OffsetDeleteResponseData addErrors(
+      OffsetDeleteResponseData result, Map<String, Map<Integer, Short>> errorsByTopic) {
+    if (result.errorCode() != Errors.NONE.code()) {
+      return result;
+    }
+    for (var topic : result.topics()) {
+      Map<Integer, Short> errors =
+          errorsByTopic.computeIfAbsent(topic.name(), unused -> new LinkedHashMap<>());
+      topic
+          .partitions()
+          .forEach(partition -> errors.put(partition.partitionIndex(), partition.errorCode()));
+    }
+    OffsetDeleteResponseData response = new OffsetDeleteResponseData();
+    KafkaTables.reserveCapacity(response.topics(), errorsByTopic.size());
+    errorsByTopic.forEach(
+        (name, errors) -> {
+          var topic = new OffsetDeleteResponseData.OffsetDeleteResponseTopic().setName(name);
+          KafkaTables.reserveCapacity(topic.partitions(), errors.size());
+          errors.forEach(
+              (index, errorCode) ->
+                  KafkaTables.appendByIndex(
+                      topic.partitions(),
+                      new OffsetDeleteResponseData.OffsetDeleteResponsePartition()
+                              .setErrorCode(errorCode)
+                          ::setPartitionIndex,
+                      index));
+          response.topics().add(topic);
+        });
+    return response;
   }
 }

@@ -11,6 +11,7 @@ import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
@@ -35,9 +36,11 @@ import org.slf4j.LoggerFactory;
  * its disk is an old copy.
  *
  * <p>Only the controller with the lowest id founds a cluster, and only after every other controller
- * has answered that it belongs to none. So a wiped majority cannot found a second cluster. No node
- * serves, and no broker joins, until a controller majority has stored the founding. So a founder
- * that loses its disk earlier can found again without leaving nodes or clients in another cluster.
+ * has answered that it belongs to none. So a wiped majority cannot found a second cluster. Nor can
+ * all controllers while a node of the first one runs, because the founder waits for their
+ * connections. No node serves, and no broker joins, until a controller majority has stored the
+ * founding. So a founder that loses its disk earlier can found again without leaving nodes or
+ * clients in another cluster.
  *
  * <p>The answer "no cluster" is therefore a promise to store no founding of an earlier founder. A
  * controller that gives it discards the answers in flight to it, one of which may carry such a
@@ -54,6 +57,7 @@ public final class StartupCheck {
 
   private final EventLoop loop;
   private final NodeTiming timing;
+  private final ForeignNodes foreignNodes;
   private final DataDirectory directory;
   private final WitnessStore witnesses;
   private final Worker worker;
@@ -86,6 +90,7 @@ public final class StartupCheck {
       int shardCount,
       NodeTiming timing) {
     this.timing = timing;
+    foreignNodes = new ForeignNodes(loop, timing);
     this.loop = loop;
     this.directory = directory;
     this.witnesses = witnesses;
@@ -112,6 +117,14 @@ public final class StartupCheck {
   /** Returns the handler of connections that a loop accepts before the check completes. */
   public ConnectionHandler createHandler(int loopIndex) {
     return new ConnectionHandler() {
+      @Override
+      public void onOpen(Connection connection) {
+        NodeIdentity node = connection.getPeer().node();
+        if (node != null && !node.clusterId().equals(NodeIdentity.UNKNOWN_CLUSTER_ID)) {
+          foreignNodes.recordContact(node);
+        }
+      }
+
       @Override
       public void onMessage(Connection connection, Message message) {
         NodeIdentity sender = connection.getPeer().node();
@@ -165,6 +178,13 @@ public final class StartupCheck {
     checkCompletion();
     if (!complete && loop.getActiveNanos() - lastLogNanos > LOG_INTERVAL_NANOS) {
       lastLogNanos = loop.getActiveNanos();
+      if (founding == null && !foreignNodes.listNodeIds().isEmpty()) {
+        LOG.error(
+            "Founding no cluster, because nodes {} belong to one. Check this node's data.dir and its volume,"
+                + " or restore a backup. For a new cluster, stop those nodes",
+            foreignNodes.listNodeIds());
+        return;
+      }
       LOG.warn(
           "Waiting for {}; no answer from {}",
           founding == null ? "all controllers to found the cluster" : "a controller majority",
@@ -175,7 +195,11 @@ public final class StartupCheck {
   private void checkCompletion() {
     List<ReplicaId> members = getAnsweredControllers();
     int answerCount = members.size();
-    if (founding == null && nodeId == founderId && answerCount == controllers.size()) {
+    if (founding == null
+        && nodeId == founderId
+        && answerCount == controllers.size()
+        && loop.getActiveNanos() - startNanos >= timing.getWitnessTimeoutNanos()
+        && foreignNodes.listNodeIds().isEmpty()) {
       UUID clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
       LOG.info("Founding cluster {}", clusterId);
       storeFounding(new Founding(clusterId, shardCount, members));

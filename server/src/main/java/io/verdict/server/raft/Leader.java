@@ -376,7 +376,13 @@ final class Leader implements Role {
   }
 
   private void changeMembership() {
-    MembershipPlanner planner = new MembershipPlanner(log.getMembership(), replica.getTargetIds());
+    Membership membership = log.getMembership();
+    // A partition's targets are replicated, but an elected group's are this node's configuration.
+    boolean areTargetsAgreed =
+        GroupIds.isPartition(replica.getGroupId()) || membership.hasMajority(host::agreesOnTargets);
+    MembershipPlanner planner =
+        new MembershipPlanner(
+            membership, areTargetsAgreed ? replica.getTargetIds() : membership.getNodeIds());
     planner.addNode(replica.getMember(), true, true);
     for (Replicator replicator : replicators) {
       Member member = replicator.getMember();
@@ -384,7 +390,7 @@ final class Leader implements Role {
         planner.addNode(member, replicator.isInContact(), isCaughtUp(replicator));
       }
     }
-    membershipMayDiffer = !planner.isTargetReached();
+    membershipMayDiffer = !areTargetsAgreed || !planner.isTargetReached();
     Membership next = membershipMayDiffer ? planner.planNextStep() : null;
     if (next != null) {
       appendMembership(next);

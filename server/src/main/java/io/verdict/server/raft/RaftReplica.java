@@ -487,6 +487,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
+  public long getMaxEntryTerm(long index) {
+    return storage.getTerm(Math.max(index, storage.getBaseIndex()));
+  }
+
+  @Override
   public long getSyncedIndex() {
     return getReplicaLog().getSyncedIndex();
   }

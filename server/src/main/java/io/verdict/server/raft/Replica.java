@@ -49,6 +49,9 @@ public interface Replica {
 
   long getSyncedIndex();
 
+  /** Returns the term of an entry or, if it has been deleted, that of the last deleted one. */
+  long getMaxEntryTerm(long index);
+
   /**
    * Reports true once a majority has confirmed, after this call, that this replica still leads, and
    * everything committed before the call is applied. Reports false if leadership, or contact with a

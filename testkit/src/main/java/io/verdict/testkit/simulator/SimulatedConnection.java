@@ -181,6 +181,7 @@ final class SimulatedConnection implements Connection {
     Peer localPeer = describeLocalEnd();
     String conflict = TransportRules.findIdentityConflict(localPeer.node(), remotePeer.node());
     if (conflict != null) {
+      loop.process.foreignNodeListener.accept(requireNonNull(remotePeer.node()));
       output.sendPacket(() -> initiator.receiveClose(CloseReason.REJECTED, conflict));
       closeWithReason(CloseReason.REJECTED, conflict);
       return;

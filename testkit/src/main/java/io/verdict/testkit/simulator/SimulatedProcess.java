@@ -33,6 +33,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private final Map<String, Long> stallEndNanosByWorkerPrefix = new TreeMap<>();
   private final List<Runnable> actionsAfterResume = new ArrayList<>();
   private @Nullable NodeIdentity identity;
+  Consumer<NodeIdentity> foreignNodeListener = node -> {};
   private @Nullable SimulatedDisk disk;
   private @Nullable Consumer<Throwable> fatalErrorHandler;
   private boolean alive = true;
@@ -64,6 +65,11 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   @Override
   public List<EventLoop> getLoops() {
     return Collections.unmodifiableList(loops);
+  }
+
+  @Override
+  public void setForeignNodeListener(Consumer<NodeIdentity> listener) {
+    foreignNodeListener = listener;
   }
 
   @Override

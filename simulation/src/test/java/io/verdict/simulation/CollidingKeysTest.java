@@ -1,0 +1,142 @@
+package io.verdict.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.server.kafka.connection.KafkaConnection;
+import io.verdict.server.kafka.connection.KafkaTransport;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Sends requests whose keys collide in Kafka's hash tables. Each case takes many minutes if a table
+ * grows, so the timeout only ends a test that would not finish.
+ */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CollidingKeysTest {
+  private static final int PARTITION_COUNT = 40_000;
+
+  private final Scenario scenario = Scenario.startCluster(1, 3, 1);
+  private int responseCount;
+
+  @Test
+  void answersProduce() {
+    ByteBuffer frame =
+        createFrame(ApiKeys.PRODUCE, 8)
+            .putShort((short) -1)
+            .putShort((short) 1)
+            .putInt(30_000)
+            .putInt(1_000);
+    for (int index = 0; index < 1_000; index++) {
+      putCollidingName(frame, index).putInt(0);
+    }
+    sendRequests(frame.flip(), 500);
+  }
+
+  @Test
+  void answersMetadata() {
+    ByteBuffer frame = createFrame(ApiKeys.METADATA, 1).putInt(10_000);
+    for (int index = 0; index < 10_000; index++) {
+      putCollidingName(frame, index);
+    }
+    sendRequests(frame.flip(), 1);
+  }
+
+  @Test
+  void answersCreateTopics() {
+    ByteBuffer frame =
+        putCollidingName(createFrame(ApiKeys.CREATE_TOPICS, 2).putInt(1), 0)
+            .putInt(1)
+            .putShort((short) 1)
+            .putInt(0)
+            .putInt(999);
+    for (int index = 0; index < 999; index++) {
+      putCollidingName(frame, index).putShort((short) 0);
+    }
+    sendRequests(frame.putInt(30_000).put((byte) 1).flip(), 500);
+  }
+
+  @Test
+  void answersDeleteRecords() {
+    ByteBuffer frame =
+        putCollidingName(createFrame(ApiKeys.DELETE_RECORDS, 0).putInt(1), 0)
+            .putInt(PARTITION_COUNT);
+    for (int count = 0; count < PARTITION_COUNT; count++) {
+      frame.putInt(0).putLong(0);
+    }
+    sendRequests(frame.putInt(30_000).flip(), 1);
+  }
+
+  @Test
+  void answersOffsetDelete() {
+    ByteBuffer frame = putCollidingName(createFrame(ApiKeys.OFFSET_DELETE, 0), 0).putInt(1);
+    putCollidingName(frame, 0).putInt(PARTITION_COUNT);
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      frame.putInt(index * 49_151); // One capacity of a growing table.
+    }
+    sendRequests(frame.flip(), 1);
+  }
+
+  private static ByteBuffer createFrame(ApiKeys api, int version) {
+    return ByteBuffer.allocate(1 << 20)
+        .putShort(api.id)
+        .putShort((short) version)
+        .putInt(1)
+        .putShort((short) -1);
+  }
+
+  /** "Aa" and "BB" have the same hash code. */
+  private static ByteBuffer putCollidingName(ByteBuffer frame, int index) {
+    frame.putShort((short) 28);
+    for (int bit = 0; bit < 14; bit++) {
+      frame.put(((index >> bit) % 2 == 0 ? "Aa" : "BB").getBytes(StandardCharsets.US_ASCII));
+    }
+    return frame;
+  }
+
+  private void sendRequests(ByteBuffer frame, int count) {
+    SimulatedNode broker = scenario.cluster.brokers.get(0);
+    broker
+        .getLoops()
+        .get(0)
+        .context()
+        .loop()
+        .execute(
+            () -> {
+              KafkaConnection connection =
+                  requireNonNull(broker.getKafkaNode().openConnection(0, new CountingTransport()));
+              for (int index = 0; index < count; index++) {
+                connection.receiveRequest(frame.duplicate());
+              }
+            });
+    scenario.waitUntil(Duration.ofMinutes(1), () -> responseCount == count);
+  }
+
+  private final class CountingTransport implements KafkaTransport {
+    @Override
+    public void sendResponse(ByteBuffer response) {
+      responseCount++;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {}
+
+    @Override
+    public void close() {
+      throw new AssertionError("The request was refused");
+    }
+
+    @Override
+    public String getClientHost() {
+      return "client";
+    }
+  }
+}
