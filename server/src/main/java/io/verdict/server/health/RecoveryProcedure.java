@@ -9,6 +9,7 @@ import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.server.controller.ReplicaInventory;
 import java.io.IOException;
@@ -95,6 +96,11 @@ public final class RecoveryProcedure {
             isMetadataLost && !metadataLogs.isEmpty()
                 ? requests.getLoggedMetadata(metadataLogs.get(0).nodeId())
                 : requests.copyMetadata());
+    // The client has no address for a broker that registered after that checkpoint.
+    metadata.getBrokers().stream()
+        .map(BrokerMetadata::nodeId)
+        .filter(nodeId -> !directoryIds.containsKey(nodeId))
+        .forEach(unreachableNodeIds::add);
     PartitionFindings partitions = new PartitionFindings(metadata, inventory);
     return new Findings(
         survivors,
