@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -116,6 +117,27 @@ class KafkaSecurityIT {
                   .errorCode())
           .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
       assertThat(client.readUntilClosed()).isEmpty();
+    }
+  }
+
+  @Test
+  void matchesASubscriptionPatternOnlyWithPermittedTopics() throws IOException {
+    Map<String, Object> subscriber =
+        secure.createUser("subscriber", "--operation read --topic orders --group patterns");
+    subscriber.putAll(
+        Map.of(
+            "group.id", "patterns", "group.protocol", "consumer", "auto.offset.reset", "latest"));
+    try (var consumer = clients.openConsumer(subscriber)) {
+      consumer.subscribe(new SubscriptionPattern("orders|audit"));
+      await()
+          .atMost(StockClients.TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                consumer.poll(Duration.ofMillis(100));
+                return !consumer.assignment().isEmpty();
+              });
+      assertThat(consumer.assignment()).containsExactly(ORDERS);
     }
   }
 

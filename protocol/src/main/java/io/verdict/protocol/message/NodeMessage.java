@@ -109,6 +109,14 @@ public sealed interface NodeMessage extends Message {
       boolean voter,
       List<Integer> memberIds) {}
 
+  /** Needs wire version 3. */
+  @Tag(40)
+  record GetWallClock() implements NodeMessage, NodeOnly {}
+
+  /** Answers {@link GetWallClock}. */
+  @Tag(41)
+  record WallClockReport(long wallClockMillis) implements NodeMessage, NodeOnly {}
+
   /** Answers {@link RecoverGroups}. */
   @Tag(9)
   record RecoveryReport(long requestId, ErrorCode error, List<GroupWithoutMajority> groups)

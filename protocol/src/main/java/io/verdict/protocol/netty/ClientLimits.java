@@ -20,6 +20,7 @@ public final class ClientLimits {
   final int maxFrameBytes;
   private final int maxConnections;
   private final long maxAcceptedSockets;
+  private final long maxHttpSockets;
   private final boolean isLimitedByDescriptors;
   private final long maxBufferedBytes;
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -43,6 +44,7 @@ public final class ClientLimits {
       int maxConnections, long maxBufferedBytes, long descriptorLimit, int maxFrameBytes) {
     this.maxConnections = (int) Math.min(maxConnections, descriptorLimit / 4 * 3);
     this.maxAcceptedSockets = descriptorLimit / 8 * 7;
+    this.maxHttpSockets = descriptorLimit / 16 * 13;
     this.isLimitedByDescriptors = this.maxConnections < maxConnections;
     this.maxBufferedBytes = maxBufferedBytes;
     this.maxFrameBytes = maxFrameBytes;
@@ -56,9 +58,18 @@ public final class ClientLimits {
   /**
    * Returns false if {@code channel} must be closed at once; otherwise counts it until it closes.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
   boolean admitSocket(Channel channel) {
-    if (socketCount.incrementAndGet() > maxAcceptedSockets) {
+    return countSocket(channel, maxAcceptedSockets);
+  }
+
+  /** As {@link #admitSocket}, but leaves half of the sockets beyond the clients' share to nodes. */
+  public boolean admitHttpSocket(Channel channel) {
+    return countSocket(channel, maxHttpSockets);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  private boolean countSocket(Channel channel, long maxSocketCount) {
+    if (socketCount.incrementAndGet() > maxSocketCount) {
       socketCount.decrementAndGet();
       return false;
     }

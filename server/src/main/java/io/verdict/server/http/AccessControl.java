@@ -9,6 +9,7 @@ import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.security.Authorizer;
 import io.verdict.server.security.NodeAuthenticator;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,20 +81,39 @@ final class AccessControl {
   /** Fails unless an ACL allows the operation on each of {@code names}. */
   CompletableFuture<Void> authorizeRequest(
       String principal, Operation operation, ResourceType type, String... names) {
+    return checkPermission(
+        principal,
+        operation,
+        type,
+        authorizer ->
+            Stream.of(names)
+                .map(name -> authorizer.authorizeRequest(principal, operation, type, name))
+                .filter(error -> error != ErrorCode.NONE)
+                .findFirst()
+                .orElse(ErrorCode.NONE));
+  }
+
+  /** Fails unless an ACL allows the operation on some resource of {@code type}. */
+  CompletableFuture<Void> authorizeOnAny(String principal, Operation operation, ResourceType type) {
+    return checkPermission(
+        principal,
+        operation,
+        type,
+        authorizer ->
+            authorizer.isAllowedOnAny(principal, operation, type)
+                ? ErrorCode.NONE
+                : authorizer.denyRequest(principal, operation, type, Acl.ANY_RESOURCE));
+  }
+
+  private CompletableFuture<Void> checkPermission(
+      String principal,
+      Operation operation,
+      ResourceType type,
+      Function<Authorizer, ErrorCode> check) {
     if (authenticator == null) {
       return CompletableFuture.completedFuture(null);
     }
-    return node.queryFirstLoop(
-            loop ->
-                Stream.of(names)
-                    .map(
-                        name ->
-                            loop.context()
-                                .authorizer()
-                                .authorizeRequest(principal, operation, type, name))
-                    .filter(error -> error != ErrorCode.NONE)
-                    .findFirst()
-                    .orElse(ErrorCode.NONE))
+    return node.queryFirstLoop(loop -> check.apply(loop.context().authorizer()))
         .thenAccept(
             error -> {
               if (error == ErrorCode.NOT_AUTHORIZED) {

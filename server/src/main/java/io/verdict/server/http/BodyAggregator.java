@@ -1,36 +1,42 @@
 package io.verdict.server.http;
 
-import com.google.common.primitives.Ints;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one connection's request bodies, within a memory budget that all connections share. */
 final class BodyAggregator extends HttpObjectAggregator {
-  private static final int MAX_COMMIT_BODY_BYTES = 8 << 20;
+  static final int MAX_COMMIT_BODY_BYTES = 8 << 20;
 
   /** The limit of the other paths. Bodies up to this size need no budget, so none starves them. */
-  private static final int SMALL_BODY_BYTES = 8 << 10;
+  static final int SMALL_BODY_BYTES = 8 << 10;
 
-  private final Semaphore budget;
+  private final BodyBudget budget;
+  private final BooleanSupplier isRequestPending;
+  private BodyBudget.Reservation reservation;
   private int maxBodyBytes;
   private int receivedBytes;
-  private int chargedBytes;
 
-  BodyAggregator(Semaphore budget) {
+  /**
+   * A copy of the parts so far, or null while they are discarded. Netty would keep the parts, and
+   * each would retain a whole input buffer.
+   */
+  private @Nullable ByteArrayOutputStream body;
+
+  BodyAggregator(BodyBudget budget, BooleanSupplier isRequestPending) {
     super(MAX_COMMIT_BODY_BYTES, true);
     this.budget = budget;
-  }
-
-  /** Parsing and serializing take about four times a body's size. */
-  static Semaphore createBudget() {
-    return new Semaphore(
-        Math.max(MAX_COMMIT_BODY_BYTES, Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 32)));
+    this.isRequestPending = isRequestPending;
+    reservation = budget.createReservation();
   }
 
   @Override
@@ -39,40 +45,64 @@ final class BodyAggregator extends HttpObjectAggregator {
   }
 
   @Override
+  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized)
+      throws Exception {
+    body = null;
+    takeReservation().releaseMemory();
+    super.handleOversizedMessage(context, oversized);
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-    if (message instanceof HttpRequest request) {
-      maxBodyBytes =
-          request.uri().startsWith(Request.COMMIT_PATH) ? MAX_COMMIT_BODY_BYTES : SMALL_BODY_BYTES;
-      receivedBytes = 0;
-    }
-    if (message instanceof HttpContent content) {
-      receivedBytes =
-          Math.min(MAX_COMMIT_BODY_BYTES, receivedBytes + content.content().readableBytes());
-      int missingBytes = Math.max(0, receivedBytes - SMALL_BODY_BYTES - chargedBytes);
-      if (receivedBytes > maxBodyBytes || !budget.tryAcquire(missingBytes)) {
-        content.release();
-        throw new IOException("The body exceeds its limit, or the memory for request bodies");
+    try {
+      // After a dropped part, the rest of a body must not be taken for a whole one.
+      if (context.channel().isActive()) {
+        readPart(context, message);
       }
-      chargedBytes += missingBytes;
-    }
-    // After a dropped part, the rest of a body must not be taken for a whole one.
-    if (context.channel().isActive()) {
-      super.channelRead(context, message);
-    } else {
+    } finally {
       ReferenceCountUtil.release(message);
     }
   }
 
-  /** Returns the budget of the body that has just been collected, which the caller releases. */
-  int takeChargedBytes() {
-    int byteCount = chargedBytes;
-    chargedBytes = 0;
-    return byteCount;
+  private void readPart(ChannelHandlerContext context, Object message) throws Exception {
+    if (message instanceof HttpRequest request) {
+      // Netty answers some heads at once, which the client would take for the earlier response.
+      if (isRequestPending.getAsBoolean() || !context.channel().isWritable()) {
+        throw new IOException("The client pipelines requests");
+      }
+      maxBodyBytes =
+          request.uri().startsWith(Request.COMMIT_PATH) ? MAX_COMMIT_BODY_BYTES : SMALL_BODY_BYTES;
+      receivedBytes = 0;
+      body = new ByteArrayOutputStream();
+      super.channelRead(context, ReferenceCountUtil.retain(request));
+    } else if (message instanceof HttpContent content) {
+      int partBytes = content.content().readableBytes();
+      receivedBytes = Math.min(MAX_COMMIT_BODY_BYTES, receivedBytes + partBytes);
+      if (receivedBytes > maxBodyBytes || (body != null && !reservation.growTo(receivedBytes))) {
+        throw new IOException("The body exceeds its limit, or the memory for request bodies");
+      }
+      if (body != null) {
+        content.content().readBytes(body, partBytes);
+        if (content instanceof LastHttpContent || body.size() > MAX_COMMIT_BODY_BYTES) {
+          HttpContent whole = content.replace(Unpooled.wrappedBuffer(body.toByteArray()));
+          whole.setDecoderResult(content.decoderResult());
+          body = null;
+          super.channelRead(context, whole);
+        }
+      }
+    }
+  }
+
+  /** Returns the memory of the body that has just been collected, which the caller releases. */
+  BodyBudget.Reservation takeReservation() {
+    BodyBudget.Reservation taken = reservation;
+    reservation = budget.createReservation();
+    return taken;
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) throws Exception {
-    budget.release(takeChargedBytes());
+    reservation.releaseMemory();
     super.handlerRemoved(context);
   }
 }

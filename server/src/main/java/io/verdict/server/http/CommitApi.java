@@ -2,6 +2,7 @@ package io.verdict.server.http;
 
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.Limits;
@@ -26,12 +27,17 @@ final class CommitApi {
   /** Together with the admission, this stays below the 10 s of promise 1. */
   private static final long COMMIT_TIMEOUT_MILLIS = 7_500;
 
+  /** A record's objects take as much heap as this many more bytes of the body would. */
+  private static final int BODY_BYTES_PER_RECORD = 96;
+
+  private final ObservedNode node;
   private final AccessControl access;
   private final PartitionChecker partitions;
   private final Map<String, String> producerProperties;
   private @Nullable CompletableFuture<VerdictProducer<byte[], byte[]>> producer;
 
   CommitApi(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
+    this.node = node;
     this.access = access;
     partitions = new PartitionChecker(node::queryMetadata);
     producerProperties = new HashMap<>(clientProperties);
@@ -42,11 +48,14 @@ final class CommitApi {
   }
 
   CompletableFuture<Response> commitRecords(Request request) {
-    CompletableFuture<String> authentication = access.authenticateRequest(request);
+    CompletableFuture<String> authentication =
+        access
+            .authenticateRequest(request)
+            .thenCompose(principal -> authorizeParsing(principal, request));
     CompletableFuture<CommitRequest> authorized =
         authentication.thenComposeAsync(
             principal -> {
-              CommitRequest commit = CommitRequest.parseBody(request.parseJsonBody());
+              CommitRequest commit = parseCommit(request);
               return authorizeCommit(principal, commit).thenApply(unused -> commit);
             },
             request.executor());
@@ -67,8 +76,31 @@ final class CommitApi {
                                 + ADMISSION_TIMEOUT_MILLIS
                                 + " ms")
                         : failure))
-        .thenCompose(openProducer -> startCommit(openProducer, authorized.join()))
-        .thenApplyAsync(CommitResponses::describeOutcome, request.executor());
+        .thenCompose(openProducer -> startCommit(openProducer, authorized.join(), request));
+  }
+
+  private CompletableFuture<String> authorizeParsing(String principal, Request request) {
+    return request.body().remaining() <= BodyAggregator.SMALL_BODY_BYTES
+        ? CompletableFuture.completedFuture(principal)
+        : access
+            .authorizeOnAny(principal, Operation.WRITE, ResourceType.IDEMPOTENCY_KEY)
+            .thenApply(unused -> principal);
+  }
+
+  private static CommitRequest parseCommit(Request request) {
+    CommitRequest commit;
+    try {
+      commit = request.parseJsonBody(CommitRequest::parseBody);
+    } catch (IllegalArgumentException | HttpError defect) {
+      throw HttpError.fromFailure(defect).markMalformed();
+    }
+    if (!request
+        .memory()
+        .growTo(
+            request.body().remaining() + (long) BODY_BYTES_PER_RECORD * commit.records().size())) {
+      throw HttpError.fromErrorCode(ErrorCode.OVERLOADED, "Too many records are pending");
+    }
+    return commit;
   }
 
   private CompletableFuture<Void> authorizeCommit(String principal, CommitRequest commit) {
@@ -79,22 +111,34 @@ final class CommitApi {
             principal,
             Operation.WRITE,
             ResourceType.TOPIC,
-            commit.records().stream().map(ProducerRecord::topic).toArray(String[]::new)));
+            commit.records().stream()
+                .map(ProducerRecord::topic)
+                .distinct()
+                .toArray(String[]::new)));
   }
 
-  private static CompletableFuture<Outcome> startCommit(
-      VerdictProducer<byte[], byte[]> producer, CommitRequest commit) {
-    Instant creationTime = commit.keyCreationTime();
-    return creationTime == null
-        ? producer.commitRecordsAsync(commit.key(), commit.records())
-        : producer.commitRecordsAsync(commit.key(), creationTime, commit.records());
+  private CompletableFuture<Response> startCommit(
+      VerdictProducer<byte[], byte[]> openProducer, CommitRequest commit, Request request) {
+    RequestClock clock = node.readClock(request);
+    Instant creationTime = clock.toNodeTime(commit.keyCreationTime());
+    CompletableFuture<Outcome> result =
+        creationTime == null
+            ? openProducer.commitRecordsAsync(commit.key(), commit.records())
+            : openProducer.commitRecordsAsync(commit.key(), creationTime, commit.records());
+    return result.thenApplyAsync(
+        outcome -> CommitResponses.describeOutcome(outcome, clock), request.executor());
   }
 
   private synchronized CompletableFuture<VerdictProducer<byte[], byte[]>> getProducer() {
     if (producer == null || producer.isCompletedExceptionally()) {
       producer =
-          VerdictProducer.openAsync(
-              producerProperties, new ByteArraySerializer(), new ByteArraySerializer());
+          CompletableFuture.completedFuture(producerProperties)
+              .thenCompose(
+                  properties ->
+                      VerdictProducer.openAsync(
+                          properties, new ByteArraySerializer(), new ByteArraySerializer()))
+              .exceptionallyCompose(
+                  failure -> CompletableFuture.failedFuture(HttpError.fromOpenFailure(failure)));
     }
     return producer;
   }

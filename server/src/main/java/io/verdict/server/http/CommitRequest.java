@@ -1,8 +1,14 @@
 package io.verdict.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import io.verdict.protocol.transaction.Limits;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,46 +35,54 @@ record CommitRequest(
           "value_base64",
           "headers");
   private static final Set<String> HEADER_FIELDS = Set.of("key", "value", "value_base64");
+  private static final ObjectReader SCALAR_READER =
+      Response.JSON.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  @FunctionalInterface
+  private interface ElementReader {
+    void readElement() throws IOException;
+  }
 
   /**
-   * Converts {@code body}.
+   * Converts a body while reading it, because a tree of it could take 50 times its size.
    *
    * @throws IllegalArgumentException that names the invalid field
    */
-  static CommitRequest parseBody(JsonNode body) {
-    checkFields(body, FIELDS);
+  static CommitRequest parseBody(JsonParser parser) throws IOException {
+    parser.nextToken();
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    JsonNode body =
+        readObject(
+            parser,
+            FIELDS,
+            "records",
+            () -> {
+              try {
+                records.add(parseRecord(parser));
+              } catch (IllegalArgumentException defect) {
+                throw new IllegalArgumentException(
+                    "records[%d]: %s".formatted(records.size(), defect.getMessage()), defect);
+              }
+            });
+    if (parser.nextToken() != null) {
+      throw new IllegalArgumentException("The body is not valid JSON: text follows the object");
+    }
     String key = requireText(body, "key");
     Limits.checkKey("key", key);
-    if (!body.path("records").isArray() || body.path("records").isEmpty()) {
+    if (records.isEmpty()) {
       throw new IllegalArgumentException("'records' must be an array of one or more records");
-    }
-    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
-    for (JsonNode record : body.path("records")) {
-      try {
-        records.add(parseRecord(record));
-      } catch (IllegalArgumentException defect) {
-        throw new IllegalArgumentException(
-            "records[%d]: %s".formatted(records.size(), defect.getMessage()), defect);
-      }
     }
     return new CommitRequest(
         key, OutcomeApi.parseCreationTime(findText(body, OutcomeApi.CREATION_TIME)), records);
   }
 
-  private static ProducerRecord<byte[], byte[]> parseRecord(JsonNode record) {
-    checkFields(record, RECORD_FIELDS);
+  private static ProducerRecord<byte[], byte[]> parseRecord(JsonParser parser) throws IOException {
+    List<Header> headers = new ArrayList<>();
+    JsonNode record =
+        readObject(parser, RECORD_FIELDS, "headers", () -> headers.add(parseHeader(parser)));
     if (!record.has("value") && !record.has("value_base64")) {
       throw new IllegalArgumentException(
           "'value' or 'value_base64' is required; null is a tombstone");
-    }
-    if (record.hasNonNull("headers") && !record.path("headers").isArray()) {
-      throw new IllegalArgumentException("'headers' must be an array");
-    }
-    List<Header> headers = new ArrayList<>();
-    for (JsonNode header : record.path("headers")) {
-      checkFields(header, HEADER_FIELDS);
-      headers.add(
-          new RecordHeader(requireText(header, "key"), findBytes(header, "value", "value_base64")));
     }
     Long partition = findInteger(record, "partition", Integer.MAX_VALUE);
     return new ProducerRecord<>(
@@ -80,18 +94,47 @@ record CommitRequest(
         headers);
   }
 
-  private static void checkFields(JsonNode object, Set<String> knownNames) {
-    if (!object.isObject()) {
-      throw new IllegalArgumentException("Expected an object, not " + object.getNodeType());
+  private static Header parseHeader(JsonParser parser) throws IOException {
+    JsonNode header = readObject(parser, HEADER_FIELDS, null, () -> {});
+    return new RecordHeader(requireText(header, "key"), findBytes(header, "value", "value_base64"));
+  }
+
+  /**
+   * Returns the scalar fields of the object at the current token, and runs {@code elementReader} at
+   * each element of its field {@code arrayName}. Any other nested value is refused unread.
+   */
+  private static JsonNode readObject(
+      JsonParser parser,
+      Set<String> knownNames,
+      @Nullable String arrayName,
+      ElementReader elementReader)
+      throws IOException {
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      throw new IllegalArgumentException("Expected an object");
     }
-    object
-        .fieldNames()
-        .forEachRemaining(
-            name -> {
-              if (!knownNames.contains(name)) {
-                throw new IllegalArgumentException("Unknown field '" + name + "'");
-              }
-            });
+    ObjectNode scalars = Response.JSON.createObjectNode();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      JsonToken token = parser.nextToken();
+      if (!knownNames.contains(name)) {
+        throw new IllegalArgumentException("Unknown field '" + name + "'");
+      } else if (name.equals(arrayName) && token != JsonToken.VALUE_NULL) {
+        if (token != JsonToken.START_ARRAY) {
+          throw new IllegalArgumentException("'" + name + "' must be an array");
+        }
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elementReader.readElement();
+        }
+      } else if (token.isStructStart()) {
+        throw new IllegalArgumentException("'" + name + "' must not be an array or an object");
+      } else {
+        scalars.set(
+            name,
+            token == JsonToken.VALUE_STRING
+                ? scalars.textNode(parser.getText())
+                : SCALAR_READER.<JsonNode>readTree(parser));
+      }
+    }
+    return scalars;
   }
 
   private static byte @Nullable [] findBytes(JsonNode object, String textName, String binaryName) {

@@ -3,7 +3,6 @@ package io.verdict.server.http;
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * if no copy of the request can have committed: the key is closed, or the request is malformed.
  */
 final class CommitResponses {
-  private static final Set<Integer> MALFORMED_STATUS_CODES = Set.of(400, 405, 413, 415);
-
   private record CommittedBody(
       String outcome, String handle, boolean duplicate, List<RecordPosition> positions) {}
 
@@ -21,7 +18,7 @@ final class CommitResponses {
 
   private CommitResponses() {}
 
-  static Response describeOutcome(Outcome outcome) {
+  static Response describeOutcome(Outcome outcome, RequestClock clock) {
     return outcome.match(
         committed ->
             Response.createJson(
@@ -31,7 +28,7 @@ final class CommitResponses {
                     committed.handle().toString(),
                     committed.duplicate(),
                     committed.positions())),
-        aborted -> Response.createJson(409, OutcomeApi.describeOutcome(aborted)),
+        aborted -> Response.createJson(409, OutcomeApi.describeOutcome(aborted, clock)),
         unknown ->
             Response.createJson(
                 202,
@@ -44,7 +41,7 @@ final class CommitResponses {
 
   /** Credentials, ACLs and load change, so an earlier copy may have passed where this one fails. */
   static Response describeError(HttpError error) {
-    return MALFORMED_STATUS_CODES.contains(error.getStatusCode())
+    return error.isMalformed()
         ? error.toResponse()
         : Response.createJson(
             202, new UnknownBody("UNKNOWN", null, error.getCode(), error.getMessage()));

@@ -16,11 +16,17 @@ final class HttpError extends RuntimeException {
 
   private final int statusCode;
   private final String code;
+  private final boolean isMalformed;
 
   private record Body(String error, @Nullable String message) {}
 
   HttpError(int statusCode, String code, @Nullable String message) {
+    this(statusCode, code, message, /* isMalformed= */ false);
+  }
+
+  private HttpError(int statusCode, String code, @Nullable String message, boolean isMalformed) {
     super(message, null, false, false);
+    this.isMalformed = isMalformed;
     this.statusCode = statusCode;
     this.code = code;
   }
@@ -58,8 +64,21 @@ final class HttpError extends RuntimeException {
     return new HttpError(500, "INTERNAL", "The request failed; see the node's log");
   }
 
-  int getStatusCode() {
-    return statusCode;
+  /** A failure to open one of the node's own clients is never the request's fault. */
+  static HttpError fromOpenFailure(Throwable failure) {
+    HttpError error = fromFailure(failure);
+    return error.statusCode >= 500
+        ? error
+        : createUnavailable("The node cannot open its client: " + error.getMessage());
+  }
+
+  /** Returns this error as one that follows from the request's bytes alone. */
+  HttpError markMalformed() {
+    return new HttpError(statusCode, code, getMessage(), /* isMalformed= */ true);
+  }
+
+  boolean isMalformed() {
+    return isMalformed;
   }
 
   String getCode() {

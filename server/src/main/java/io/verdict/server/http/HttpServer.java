@@ -10,8 +10,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
@@ -19,6 +21,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,25 +42,23 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
   private static final int PROCESSORS_PER_THREAD = 4;
 
-  /** A connection carries one commit at a time, so this also bounds the commits in flight. */
-  private static final int MAX_CONNECTIONS = 10_000;
-
   private static final int MAX_PENDING_QUERIES = 256;
 
   /** The time to send a request and receive its response, which also ends idle connections. */
   private static final long EXCHANGE_TIMEOUT_SECONDS = 30;
 
-  private final Router router;
+  private final Function<Request, CompletableFuture<Response>> router;
   private final @Nullable NodeAuthenticator authenticator;
-  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
 
-  /** Separate from the connections, because a request continues after its client disconnects. */
-  private final Semaphore commitPermits = new Semaphore(MAX_CONNECTIONS);
+  /** One per connection, counted separately because a commit continues after a disconnection. */
+  private final Semaphore commitPermits = new Semaphore(ConnectionLimiter.getMaxConnections());
 
   private final Semaphore queryPermits = new Semaphore(MAX_PENDING_QUERIES);
-  private final Semaphore bodyBudget = BodyAggregator.createBudget();
+  private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
 
-  private HttpServer(Router router, @Nullable NodeAuthenticator authenticator) {
+  HttpServer(
+      Function<Request, CompletableFuture<Response>> router,
+      @Nullable NodeAuthenticator authenticator) {
     this.router = router;
     this.authenticator = authenticator;
   }
@@ -74,7 +75,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       ObservedNode node,
       @Nullable NodeAuthenticator authenticator,
       List<String> hostNames,
-      Map<String, String> clientProperties)
+      Map<String, String> clientProperties,
+      ClientLimits clientLimits)
       throws IOException {
     Router router =
         new Router(node, new AccessControl(node, authenticator, hostNames), clientProperties);
@@ -86,7 +88,8 @@ public final class HttpServer extends ChannelInitializer<Channel> {
                     new DefaultThreadFactory("http", true),
                     NioIoHandler.newFactory()))
             .channel(NioServerSocketChannel.class)
-            .childHandler(new HttpServer(router, authenticator))
+            .handler(new ConnectionLimiter(clientLimits))
+            .childHandler(new HttpServer(router::routeRequest, authenticator))
             .bind(listener.host(), listener.port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -98,21 +101,22 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    if (!connectionPermits.tryAcquire()) {
-      channel.close();
-      return;
-    }
-    channel.closeFuture().addListener(closed -> connectionPermits.release());
+    ExchangeHandler exchange = new ExchangeHandler();
     if (authenticator != null) {
       channel.pipeline().addLast(new SslHandler(authenticator.getTls().createServerEngine()));
     }
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(),
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setHeadersFactory(
+                        new LimitedHeadersFactory(DefaultHttpHeadersFactory.headersFactory()))
+                    .setTrailersFactory(
+                        new LimitedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory()))),
             new HttpServerKeepAliveHandler(),
-            new BodyAggregator(bodyBudget),
-            new ExchangeHandler());
+            new BodyAggregator(bodyBudget, () -> exchange.requestPending),
+            exchange);
   }
 
   private CompletableFuture<Response> handleRequest(Request request) {
@@ -126,7 +130,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               HttpError.fromErrorCode(ErrorCode.OVERLOADED, "Too many requests are pending")));
     }
     return CompletableFuture.completedFuture(request)
-        .thenCompose(router::routeRequest)
+        .thenCompose(router)
         .exceptionally(failure -> describeError.apply(HttpError.fromFailure(failure)))
         .whenComplete((response, failure) -> requestPermits.release());
   }
@@ -154,10 +158,10 @@ public final class HttpServer extends ChannelInitializer<Channel> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
-      if (requestPending) {
-        // Pipelined requests would need an unbounded queue.
-        context.close();
-        return;
+      if (message.decoderResult().cause()
+          instanceof LimitedHeadersFactory.TooManyFieldsException excess) {
+        // Status 400 would deny that a node without this limit has committed the request.
+        throw excess;
       }
       requestPending = true;
       if (message.decoderResult().isFailure()) {
@@ -179,18 +183,22 @@ public final class HttpServer extends ChannelInitializer<Channel> {
               message.uri(),
               message.headers(),
               ByteBuffer.wrap(ByteBufUtil.getBytes(message.content())),
+              context.pipeline().get(BodyAggregator.class).takeReservation(),
               tls == null ? null : tls.engine().getSession(),
               context.executor());
-      int chargedBytes = context.pipeline().get(BodyAggregator.class).takeChargedBytes();
       handleRequest(request)
-          .whenComplete((response, failure) -> bodyBudget.release(chargedBytes))
-          .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
+          .thenAcceptAsync(
+              response -> sendResponse(context, request, response), context.executor());
     }
 
-    private void sendResponse(ChannelHandlerContext context, Response response) {
+    private void sendResponse(ChannelHandlerContext context, Request request, Response response) {
       context
           .writeAndFlush(response.toNettyResponse())
-          .addListener(written -> requestPending = false);
+          .addListener(
+              written -> {
+                request.memory().releaseMemory();
+                requestPending = false;
+              });
     }
 
     private void restartTimeout(ChannelHandlerContext context) {

@@ -24,6 +24,7 @@ public final class ObservedNode {
 
   private final CompletableFuture<List<Loop>> servingLoops;
   private final Supplier<NodeStorage> storage;
+  private final CompletableFuture<ControllerClocks> controllerClocks;
 
   /** Its queue is bounded by the limit on pending requests. */
   private final Executor completionExecutor =
@@ -42,6 +43,24 @@ public final class ObservedNode {
   public ObservedNode(CompletableFuture<List<Loop>> servingLoops, Supplier<NodeStorage> storage) {
     this.servingLoops = servingLoops;
     this.storage = storage;
+    controllerClocks =
+        servingLoops
+            .thenApply(loops -> loops.get(0).context())
+            .thenCompose(
+                context ->
+                    CompletableFuture.supplyAsync(
+                        () -> new ControllerClocks(context), context.loop()));
+  }
+
+  RequestClock readClock(Request request) {
+    if (!controllerClocks.isDone()) {
+      throw createStartupError();
+    }
+    ControllerClocks clocks = controllerClocks.join();
+    return new RequestClock(
+        clocks.getLocalMillis(),
+        clocks.isReady() ? clocks.getMedianMillis() : null,
+        request.headers().get("Date"));
   }
 
   boolean isServing() {
@@ -50,7 +69,7 @@ public final class ObservedNode {
 
   List<Loop> getLoops() {
     if (!isServing()) {
-      throw HttpError.createUnavailable("The node is waiting for its startup check");
+      throw createStartupError();
     }
     return servingLoops.join();
   }
@@ -95,5 +114,9 @@ public final class ObservedNode {
     return CompletableFuture.supplyAsync(() -> query.apply(loop), loop.context().loop())
         .orTimeout(LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .whenCompleteAsync((result, failure) -> {}, completionExecutor);
+  }
+
+  private static HttpError createStartupError() {
+    return HttpError.createUnavailable("The node is waiting for its startup check");
   }
 }

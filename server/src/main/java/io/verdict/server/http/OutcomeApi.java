@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Status, lookup and resolve. The admin client has the node's permissions, so each call is first
- * authorized for the requester by the rules of the native protocol.
+ * Status, lookup and resolve, for one request. The admin client has the node's permissions, so each
+ * call is first authorized for the requester by the rules of the native protocol.
  */
 final class OutcomeApi {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeApi.class);
@@ -37,6 +37,7 @@ final class OutcomeApi {
   private final ObservedNode node;
   private final AccessControl access;
   private final Supplier<VerdictAdmin> admin;
+  private final RequestClock clock;
 
   /** The fields of {@code verdict txn --json}; null ones are omitted. */
   record Report(
@@ -76,7 +77,9 @@ final class OutcomeApi {
     }
   }
 
-  OutcomeApi(ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin) {
+  OutcomeApi(
+      ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin, RequestClock clock) {
+    this.clock = clock;
     this.node = node;
     this.access = access;
     this.admin = admin;
@@ -88,7 +91,7 @@ final class OutcomeApi {
         .thenCompose(
             unused -> {
               if (handle instanceof KeyHandle key) {
-                return admin.get().lookupKeyAsync(key.key()).thenApply(OutcomeApi::describeKey);
+                return admin.get().lookupKeyAsync(key.key()).thenApply(this::describeKey);
               }
               return admin
                   .get()
@@ -108,8 +111,8 @@ final class OutcomeApi {
   CompletableFuture<Report> lookupKey(
       String principal, String key, @Nullable Instant creationTime) {
     return authorizeKey(principal, Operation.DESCRIBE, key)
-        .thenCompose(unused -> admin.get().lookupKeyAsync(key, creationTime))
-        .thenApply(OutcomeApi::describeKey);
+        .thenCompose(unused -> admin.get().lookupKeyAsync(key, clock.toNodeTime(creationTime)))
+        .thenApply(this::describeKey);
   }
 
   CompletableFuture<Report> resolveOutcome(String principal, Request request) {
@@ -121,13 +124,14 @@ final class OutcomeApi {
       report =
           authorizeHandle(principal, Operation.RESOLVE, handle)
               .thenCompose(unused -> admin.get().resolveOutcomeAsync(handle))
-              .thenApply(OutcomeApi::describeOutcome);
+              .thenApply(outcome -> describeOutcome(outcome, clock));
     } else if (body.size() == (creationTime == null ? 1 : 2) && body.path("key").isTextual()) {
       String key = body.path("key").textValue();
       report =
           authorizeKey(principal, Operation.RESOLVE, key)
-              .thenCompose(unused -> admin.get().resolveKeyAsync(key, creationTime))
-              .thenApply(OutcomeApi::describeKey);
+              .thenCompose(
+                  unused -> admin.get().resolveKeyAsync(key, clock.toNodeTime(creationTime)))
+              .thenApply(this::describeKey);
     } else {
       throw new IllegalArgumentException(
           "The body must be an object with one string, 'handle' or 'key'; a key may also have the string "
@@ -172,7 +176,7 @@ final class OutcomeApi {
         KeyCoverage.COMPLETE);
   }
 
-  private static Report describeKey(KeyStatus status) {
+  private Report describeKey(KeyStatus status) {
     return new Report(
         status.state().name(),
         status.key(),
@@ -182,10 +186,10 @@ final class OutcomeApi {
         status.shard(),
         status.logIndex() > 0 ? status.logIndex() : null,
         status.coverage().isComplete() ? null : status.retention().toMillis(),
-        status.coverage());
+        clock.toRequesterTime(status.coverage()));
   }
 
-  static Report describeOutcome(FinalOutcome outcome) {
+  static Report describeOutcome(FinalOutcome outcome, RequestClock clock) {
     return outcome instanceof Aborted aborted
         ? new Report(
             "ABORTED",
@@ -196,7 +200,7 @@ final class OutcomeApi {
             null,
             null,
             null,
-            aborted.keyCoverage())
+            clock.toRequesterTime(aborted.keyCoverage()))
         : new Report(
             "COMMITTED",
             null,

@@ -1,10 +1,15 @@
 package io.verdict.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import com.google.common.collect.Lists;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -28,12 +33,19 @@ record Request(
     String uri,
     HttpHeaders headers,
     ByteBuffer body,
+    BodyBudget.Reservation memory,
     @Nullable SSLSession tlsSession,
     Executor executor) {
   static final String COMMIT_PATH = "/v1/commit";
 
   private static final Pattern JSON_TYPE = Pattern.compile("(?i)application/json\\s*(;.*)?");
   private static final int MAX_PARAMETER_COUNT = 16;
+  private static final String INVALID_ENCODING = "The query and the body must be UTF-8";
+
+  @FunctionalInterface
+  interface BodyParser<T> {
+    T parseBody(JsonParser parser) throws IOException;
+  }
 
   String getPath() {
     return new QueryStringDecoder(uri).rawPath();
@@ -76,16 +88,30 @@ record Request(
     return valuesByName;
   }
 
+  /** A tree takes up to 50 times the body's size, so this is only for small bodies. */
   JsonNode parseJsonBody() {
+    return parseJsonBody(
+        parser ->
+            Objects.requireNonNullElse(
+                Response.JSON.<JsonNode>readTree(parser), MissingNode.getInstance()));
+  }
+
+  <T> T parseJsonBody(BodyParser<T> bodyParser) {
     // A browser sends this type to another site only after a preflight, which is never granted.
     if (!JSON_TYPE.matcher(headers.get("Content-Type", "")).matches()) {
       throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json");
     }
-    try {
-      return Response.JSON.readTree(decodeText(body.duplicate()));
+    try (JsonParser parser =
+        Response.JSON.createParser(
+            new InputStreamReader(
+                new ByteBufferBackedInputStream(body.duplicate()),
+                StandardCharsets.UTF_8.newDecoder()))) {
+      return bodyParser.parseBody(parser);
     } catch (JsonProcessingException exception) {
       throw new IllegalArgumentException(
           "The body is not valid JSON: " + exception.getOriginalMessage(), exception);
+    } catch (IOException exception) {
+      throw new IllegalArgumentException(INVALID_ENCODING, exception);
     }
   }
 
@@ -94,7 +120,7 @@ record Request(
     try {
       return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
     } catch (CharacterCodingException exception) {
-      throw new IllegalArgumentException("The query and the body must be UTF-8", exception);
+      throw new IllegalArgumentException(INVALID_ENCODING, exception);
     }
   }
 }

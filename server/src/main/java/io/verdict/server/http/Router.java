@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 final class Router {
   private final ObservedNode node;
   private final AccessControl access;
-  private final OutcomeApi outcomes;
+  private final Supplier<VerdictAdmin> admin;
   private final CommitApi commits;
   private final HealthMonitor health;
   private final Map<String, Response> resources =
@@ -35,11 +35,10 @@ final class Router {
           Response.readResource("openapi.yaml", "application/yaml"));
 
   Router(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
-    Supplier<VerdictAdmin> admin = Suppliers.memoize(() -> VerdictAdmin.open(clientProperties));
+    admin = Suppliers.memoize(() -> openAdmin(clientProperties));
     commits = new CommitApi(node, access, clientProperties);
     this.node = node;
     this.access = access;
-    outcomes = new OutcomeApi(node, access, admin);
     health = new HealthMonitor(admin);
     node.runIfController(health::startLogging);
   }
@@ -50,7 +49,8 @@ final class Router {
         path.equals("/v1/resolve") || path.equals(Request.COMMIT_PATH) ? "POST" : "GET";
     if (!request.method().equals(expectedMethod)) {
       throw new HttpError(
-          405, "METHOD_NOT_ALLOWED", "This path accepts " + expectedMethod + " only");
+              405, "METHOD_NOT_ALLOWED", "This path accepts " + expectedMethod + " only")
+          .markMalformed();
     }
     // Probes carry no credentials, and learn nothing but the status.
     if (path.equals("/health")) {
@@ -73,13 +73,15 @@ final class Router {
       return CompletableFuture.completedFuture(resource);
     }
     return switch (request.getPath()) {
-      case "/v1/status" -> toJson(outcomes.getStatus(principal, request.getParameter("handle")));
-      case "/v1/lookup" -> toJson(outcomes.lookupKey(principal, request));
+      case "/v1/status" ->
+          toJson(createOutcomeApi(request).getStatus(principal, request.getParameter("handle")));
+      case "/v1/lookup" -> toJson(createOutcomeApi(request).lookupKey(principal, request));
       case "/v1/search" ->
           toJson(
-              new OutcomeSearch(outcomes, node.getIdentity().clusterId(), principal)
+              new OutcomeSearch(
+                      createOutcomeApi(request), node.getIdentity().clusterId(), principal)
                   .findOutcome(request.getParameter("query")));
-      case "/v1/resolve" -> toJson(outcomes.resolveOutcome(principal, request));
+      case "/v1/resolve" -> toJson(createOutcomeApi(request).resolveOutcome(principal, request));
       case "/v1/cluster" ->
           toJson(
               authorizeDescribe(principal)
@@ -92,6 +94,18 @@ final class Router {
               .thenCompose(unused -> MetricsReport.collectMetrics(node, health));
       default -> throw new HttpError(404, "UNKNOWN_PATH", "No such path; see /openapi.yaml");
     };
+  }
+
+  private OutcomeApi createOutcomeApi(Request request) {
+    return new OutcomeApi(node, access, admin, node.readClock(request));
+  }
+
+  private static VerdictAdmin openAdmin(Map<String, String> clientProperties) {
+    try {
+      return VerdictAdmin.open(clientProperties);
+    } catch (RuntimeException failure) {
+      throw HttpError.fromOpenFailure(failure);
+    }
   }
 
   private CompletableFuture<Void> authorizeDescribe(String principal) {

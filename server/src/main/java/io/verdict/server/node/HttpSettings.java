@@ -2,6 +2,7 @@ package io.verdict.server.node;
 
 import com.google.common.base.Splitter;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.server.http.HttpServer;
 import io.verdict.server.http.ObservedNode;
 import io.verdict.server.security.NodeAuthenticator;
@@ -31,7 +32,8 @@ public final class HttpSettings {
       SecuritySettings security,
       NodeConfig config,
       Node node,
-      @Nullable NodeAuthenticator authenticator)
+      @Nullable NodeAuthenticator authenticator,
+      ClientLimits clientLimits)
       throws IOException {
     List<String> hostNames =
         new ArrayList<>(List.of("localhost", listener.host(), config.advertisedListener().host()));
@@ -64,6 +66,7 @@ public final class HttpSettings {
                                         loop.coordinator()))
                             .toList()),
             node::getStorage);
-    HttpServer.startServer(listener, observed, authenticator, hostNames, clientProperties);
+    HttpServer.startServer(
+        listener, observed, authenticator, hostNames, clientProperties, clientLimits);
   }
 }

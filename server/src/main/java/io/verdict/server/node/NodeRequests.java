@@ -3,6 +3,7 @@ package io.verdict.server.node;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.LatencyHistogram;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
+import io.verdict.protocol.message.NodeMessage.GetWallClock;
 import io.verdict.protocol.message.NodeMessage.ListReplicas;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
 import io.verdict.protocol.message.NodeMessage.RecoverGroups;
@@ -10,6 +11,7 @@ import io.verdict.protocol.message.NodeMessage.RecoverListedGroups;
 import io.verdict.protocol.message.NodeMessage.RecoveryReport;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
+import io.verdict.protocol.message.NodeMessage.WallClockReport;
 import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
@@ -43,6 +45,12 @@ record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNano
             (connection, listed) ->
                 recoverGroups(connection, listed.request(), new HashSet<>(listed.groupIds())));
     context.dispatcher().register(ListReplicas.class, this::listReplicas);
+    context
+        .dispatcher()
+        .register(
+            GetWallClock.class,
+            (connection, request) ->
+                connection.send(new WallClockReport(context.loop().getWallClockMillis())));
     context.dispatcher().register(TraceMessage.TakeTrace.class, Tracer::answerRequest);
   }
 

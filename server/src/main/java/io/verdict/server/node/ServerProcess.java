@@ -103,7 +103,7 @@ public final class ServerProcess {
     node.getKafkaNode().getResources().setMaxTransactionTimeoutMillis(maxTransactionTimeoutMillis);
     network.setKafkaHandler(NettyKafkaTransport.createChannelHandler(node.getKafkaNode()));
     if (httpListener != null) {
-      HttpSettings.startService(httpListener, security, config, node, authenticator);
+      HttpSettings.startService(httpListener, security, config, node, authenticator, clientLimits);
     }
     if (faults != null) {
       var unused = node.getServingLoops().thenAccept(loops -> serveFaultRequests(faults, loops));

@@ -1,0 +1,52 @@
+package io.verdict.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.verdict.protocol.netty.ClientLimits;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Bounds the file descriptors and buffers of HTTP connections. It runs on the accepting thread, so
+ * that a burst of connections cannot take the remaining descriptors before they are counted.
+ */
+final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+  private static final int MAX_CONNECTIONS = 10_000;
+
+  /** A connection may hold half of this in TLS records, headers and a small body. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 200 << 10;
+
+  /** A decoder retains the input of a whole read cycle while one of its lines is incomplete. */
+  private static final int READ_BYTES = 8 << 10;
+
+  private final ClientLimits clientLimits;
+  private final Semaphore permits = new Semaphore(getMaxConnections());
+
+  ConnectionLimiter(ClientLimits clientLimits) {
+    this.clientLimits = clientLimits;
+  }
+
+  static int getMaxConnections() {
+    return (int)
+        Math.min(MAX_CONNECTIONS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel channel = (Channel) accepted;
+    if (!permits.tryAcquire()) {
+      channel.unsafe().closeForcibly();
+    } else if (!clientLimits.admitHttpSocket(channel)) {
+      permits.release();
+      channel.unsafe().closeForcibly();
+    } else {
+      channel.closeFuture().addListener(closed -> permits.release());
+      channel
+          .config()
+          .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(1));
+      context.fireChannelRead(channel);
+    }
+  }
+}

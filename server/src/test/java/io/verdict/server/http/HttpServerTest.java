@@ -1,0 +1,133 @@
+package io.verdict.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.netty.ClientLimits;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One connection's pipeline, without sockets or a node. */
+class HttpServerTest {
+  private static final String HEAD =
+      "POST /v1/commit HTTP/1.1\r\nContent-Type: application/json\r\n";
+
+  private final List<Request> requests = new ArrayList<>();
+  private final CompletableFuture<Response> response = new CompletableFuture<>();
+  private final EmbeddedChannel channel =
+      new EmbeddedChannel(
+          new HttpServer(
+              request -> {
+                requests.add(request);
+                return response;
+              },
+              null));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersUnknownIfTheNodesOwnClientFails(boolean isProducerLimit) {
+    response.completeExceptionally(
+        isProducerLimit
+            ? HttpError.fromErrorCode(ErrorCode.LIMIT_EXCEEDED, "Too many producers")
+            : new IllegalArgumentException("Invalid ssl.* properties"));
+    sendBody("{}");
+
+    assertThat(readOutput()).startsWith("HTTP/1.1 202").contains("UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Content-Length: 9000000", "Expect: 100-continue", "Expect: other"})
+  void neverAnswersPipelinedHead(String field) {
+    sendBody("{}");
+    sendText(HEAD + field + "\r\n\r\n");
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void retainsNoInputBufferForChunks() {
+    sendText(HEAD + "Transfer-Encoding: chunked\r\n\r\n");
+    for (int index = 0; index < 3; index++) {
+      ByteBuf input =
+          Unpooled.copiedBuffer("1;" + "x".repeat(4_000) + "\r\n" + index + "\r\n", UTF_8);
+      channel.writeInbound(input);
+      assertThat(input.refCnt()).isZero();
+    }
+    sendText("0\r\n\r\n");
+
+    assertThat(UTF_8.decode(requests.get(0).body()).toString()).isEqualTo("012");
+  }
+
+  @Test
+  void refusesChunkedBodyAboveTheLimit() {
+    sendText(HEAD + "Transfer-Encoding: chunked\r\n\r\n800001\r\n" + "x".repeat(0x800001));
+
+    assertThat(readOutput()).startsWith("HTTP/1.1 413");
+    assertThat(requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Transfer-Encoding: chunked\r\n\r\n0\r\n"})
+  void closesConnectionWithThousandHeadersOrTrailers(String prefix) {
+    sendText(HEAD + prefix + "a:b\r\n".repeat(1_000) + "\r\n");
+
+    assertThat(readOutput()).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"records\":", "{\"key\":", "{\"records\":[{\"headers\":"})
+  void refusesNestedArraysWithoutBuildingThem(String prefix) {
+    sendBody(prefix + "[" + "[[[[[[[[]]]]]]]],".repeat(400_000));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> requests.get(0).parseJsonBody(CommitRequest::parseBody));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(50 << 20);
+  }
+
+  @Test
+  void leavesFileDescriptorsForFilesAndOtherNodes() {
+    EmbeddedChannel listener =
+        new EmbeddedChannel(new ConnectionLimiter(new ClientLimits(100, 0, 16)));
+    for (int index = 0; index < 16; index++) {
+      listener.writeInbound(new EmbeddedChannel());
+    }
+    assertThat(listener.inboundMessages()).hasSize(13);
+
+    listener.<EmbeddedChannel>readInbound().finishAndReleaseAll();
+    listener.writeInbound(new EmbeddedChannel());
+    assertThat(listener.inboundMessages()).hasSize(13);
+  }
+
+  private void sendBody(String body) {
+    sendText(HEAD + "Content-Length: " + body.length() + "\r\n\r\n" + body);
+  }
+
+  private void sendText(String text) {
+    channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
+  }
+
+  private String readOutput() {
+    StringBuilder text = new StringBuilder();
+    for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
+      text.append(part.toString(UTF_8));
+      part.release();
+    }
+    return text.toString();
+  }
+}
