@@ -122,6 +122,48 @@ class VerdictKafkaProducerIT {
     }
   }
 
+  @Test
+  void countsTheTimeoutFromTheFirstRecord() throws InterruptedException {
+    clients.createTopic("slow-start", 1);
+    Map<String, Object> properties = cluster.createClientProperties();
+    properties.putAll(Map.of("transactional.id", "slow-start", "transaction.timeout.ms", 5_000));
+    try (var producer =
+        new VerdictKafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      Thread.sleep(5_500);
+      Future<RecordMetadata> send = producer.send(new ProducerRecord<>("slow-start", "value"));
+
+      producer.commitTransaction();
+
+      assertThat(send).succeedsWithin(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void opensItsAdminClientAfterItsBootstrapServerHasStopped() throws IOException {
+    clients.createTopic("bootstrap", 1);
+    LocalNode broker = cluster.processes().getNodes(Role.BROKER).get(0);
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            broker.config().advertisedListener().toString(),
+            "transactional.id",
+            "bootstrap",
+            "max.block.ms",
+            20_000);
+    try (var producer =
+        new VerdictKafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      broker.killProcess();
+      broker.waitForExit();
+
+      assertThat(producer.partitionsFor("bootstrap")).hasSize(1);
+    } finally {
+      cluster.processes().startCluster();
+    }
+  }
+
   private static void pollOffsets(
       Consumer<String, String> consumer, Map<String, Long> offsets, int expectedCount) {
     await()

@@ -27,6 +27,7 @@ import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.timing.Timing;
@@ -268,11 +269,17 @@ final class GatewayPool {
     for (int count = 0; count < addresses.size(); count++) {
       nextFallbackIndex = (nextFallbackIndex + 1) % addresses.size();
       Address address = addresses.get(nextFallbackIndex);
-      if (listLinks().stream().noneMatch(link -> link.address.equals(address))) {
+      if (listLinks().stream()
+          .noneMatch(link -> link.address.equals(address) && !isSilentAttempt(link))) {
         startAttempt(address, 0);
         return;
       }
     }
+  }
+
+  private boolean isSilentAttempt(Link link) {
+    return link.nodeId == NodeIdentity.NO_NODE
+        && loop.getActiveNanos() - link.startNanos >= TransportRules.NEXT_ADDRESS_DELAY_NANOS;
   }
 
   private void startAttempt(Address address, long lifetimeNanos) {

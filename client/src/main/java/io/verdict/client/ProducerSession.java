@@ -1,18 +1,24 @@
 package io.verdict.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.AbortReason;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A producer's life cycle and event dispatch. Confined to the event loop. */
 final class ProducerSession implements GatewayClient.Listener {
@@ -26,6 +32,9 @@ final class ProducerSession implements GatewayClient.Listener {
 
   /** The application's thread reads it in a close. */
   volatile long abortTimeoutNanos;
+
+  /** Of the controllers and brokers. Any thread may read it. */
+  volatile List<Address> nodeAddresses = List.of();
 
   private final EventLoop loop;
   private final GatewayClient cluster;
@@ -55,6 +64,7 @@ final class ProducerSession implements GatewayClient.Listener {
         new EpochKeeper(loop, cluster, config, registry, shardCount, this::receiveOpenResult);
     driver = new TransactionDriver(loop, cluster, encoder, registry, epochKeeper);
     timer = loop.scheduleRepeating(TICK_NANOS, this::advanceTime);
+    updateNodeAddresses();
     cluster.setListener(this);
     epochKeeper.openEpoch();
   }
@@ -100,6 +110,7 @@ final class ProducerSession implements GatewayClient.Listener {
   public void onMetadataChange(int[] changedGroupIds) {
     registry.setTiming(cluster.getTiming());
     abortTimeoutNanos = cluster.getTiming().getAbortTimeoutNanos();
+    updateNodeAddresses();
     driver.applyMetadataChange(changedGroupIds);
     reportQuorums();
   }
@@ -140,6 +151,15 @@ final class ProducerSession implements GatewayClient.Listener {
     driver.advanceTime(nowNanos);
     cluster.reportCalls(registry.statistics);
     advanceClose();
+  }
+
+  private void updateNodeAddresses() {
+    nodeAddresses =
+        Stream.concat(
+                requireNonNull(cluster.getDescription()).controllers().stream()
+                    .map(ClusterDescription.Controller::address),
+                cluster.getMetadata().getBrokers().stream().map(BrokerMetadata::address))
+            .toList();
   }
 
   private void reportQuorums() {

@@ -27,7 +27,7 @@ public final class Transaction {
   /** Set before the first flush. */
   volatile @Nullable Instant keyCreationTime;
 
-  final long deadlineNanos;
+  volatile long deadlineNanos;
 
   /** Confined to the event loop. */
   final TransactionProgress progress = new TransactionProgress();
@@ -44,9 +44,14 @@ public final class Transaction {
   private final TransactionHandle handle;
   private List<SerializedRecord> buffer = List.of();
   private List<GroupOffsets> offsets = List.of();
+
+  /** Positive while the timeout is suspended. */
+  private long remainingTimeoutNanos;
+
   private long bufferedBytes;
   private long reservedBytes;
   private @Nullable CommitCall commitCall;
+  private boolean isUsed;
   private boolean commitSent;
   private volatile @Nullable FinalOutcome outcome;
 
@@ -68,6 +73,20 @@ public final class Transaction {
    */
   public TransactionHandle getHandle() {
     return handle;
+  }
+
+  /**
+   * Suspends the timeout until the first record, offset or commit call, which is when Kafka's
+   * starts. It has no effect after one of those.
+   */
+  public void suspendTimeout() {
+    synchronized (lock) {
+      long nowNanos = registry.clock.getMonotonicNanos();
+      if (!isUsed && nowNanos < deadlineNanos && deadlineNanos != Long.MAX_VALUE) {
+        remainingTimeoutNanos = deadlineNanos - nowNanos;
+        deadlineNanos = Long.MAX_VALUE;
+      }
+    }
   }
 
   /**
@@ -146,6 +165,7 @@ public final class Transaction {
 
   void setCommitCall(CommitCall call) {
     synchronized (lock) {
+      resumeTimeout();
       commitCall = call;
     }
   }
@@ -156,6 +176,7 @@ public final class Transaction {
       if (outcome != null) {
         return true;
       }
+      resumeTimeout();
       if (!registry.reserveMemory(record.getMemoryBytes())) {
         return false;
       }
@@ -172,6 +193,7 @@ public final class Transaction {
   /** The first metadata of a group is kept, so that a later generation vouches for no offset. */
   void bufferOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> added) {
     synchronized (lock) {
+      resumeTimeout();
       for (GroupOffsets group : offsets) {
         if (group.member().groupId().equals(member.groupId())) {
           group.offsets().putAll(added);
@@ -211,6 +233,14 @@ public final class Transaction {
       long releasedBytes = Math.min(bytes, reservedBytes);
       reservedBytes -= releasedBytes;
       registry.releaseMemory(releasedBytes);
+    }
+  }
+
+  private void resumeTimeout() {
+    isUsed = true;
+    if (remainingTimeoutNanos > 0) {
+      deadlineNanos = registry.clock.getMonotonicNanos() + remainingTimeoutNanos;
+      remainingTimeoutNanos = 0;
     }
   }
 }

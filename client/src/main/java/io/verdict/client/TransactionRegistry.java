@@ -44,9 +44,9 @@ final class TransactionRegistry {
           Unknown.Reason.OVERLOADED,
           "Commit calls are arriving faster than the cluster completes them");
 
+  final Clock clock;
   final UUID clusterId;
   final CallStatistics statistics = new CallStatistics();
-  private final Clock clock;
   private final int shardCount;
   private final long maxInFlightCount;
   private final long maxMemoryBytes;

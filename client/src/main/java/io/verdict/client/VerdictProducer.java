@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyHandle;
@@ -135,6 +136,11 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     ClientConfig config = new ClientConfig(properties);
     return openProducer(
         ClientRuntime.borrowLoop(loop, config), config, keySerializer, valueSerializer);
+  }
+
+  /** Returns the nodes that this producer knows, as entries for {@code bootstrap.servers}. */
+  public List<String> listNodeAddresses() {
+    return session.nodeAddresses.stream().map(Address::toString).toList();
   }
 
   /** Returns the id of the cluster, which is part of every handle. */
@@ -488,7 +494,8 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       watchdog.watchDeadline(call.deadlineNanos);
     } catch (RefusedException refusal) {
       call.expireCall(refusal.getReason(), String.valueOf(refusal.getMessage()));
-    } catch (RuntimeException failure) {
+    } catch (Exception failure) {
+      // A serializer in another JVM language can throw a checked exception.
       call.expireCall(Unknown.Reason.REJECTED, failure.toString());
     }
     return call;

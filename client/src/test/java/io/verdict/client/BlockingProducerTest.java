@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,7 +81,8 @@ class BlockingProducerTest {
     Semaphore callbacks = new Semaphore(0);
     Transaction unsent = beginWithRecord();
     holdCommitRequests();
-    CompletableFuture<Outcome> blocking = producer.commitTransactionAsync(beginWithRecord());
+    Transaction first = beginWithRecord();
+    CompletableFuture<Outcome> blocking = producer.commitTransactionAsync(first);
     CountDownLatch blocked = new CountDownLatch(1);
     blocking.thenRun(
         () -> {
@@ -92,7 +94,11 @@ class BlockingProducerTest {
     CompletableFuture<Outcome> sent = producer.commitTransactionAsync(beginWithRecord());
 
     commitRequests.acquire(2);
-    // The first call's answer runs its callback on the event loop.
+    // The first call's answer runs its callback on the event loop. It is lost if the producer has
+    // replaced its bootstrap connection since, so a resent request must be answered too.
+    cluster.holdFilter =
+        message ->
+            message instanceof CommitTransaction commit && !commit.transactionId().equals(first.id);
     network.getLoops().get(0).execute(cluster::deliverOldestHeldRequest);
     blocked.await();
 
@@ -203,6 +209,20 @@ class BlockingProducerTest {
           .isEqualTo(Unknown.Reason.CLOSED);
       borrower.closeAsync().get();
       admin.closeAsync().get();
+    }
+  }
+
+  @Test
+  void reportsASerializersCheckedExceptionAsAnOutcome() {
+    Serializer<String> serializer =
+        (topic, value) -> {
+          UndeclaredExceptions.throwIoException();
+          return null;
+        };
+    try (var failing =
+        VerdictProducer.open(
+            Map.of("bootstrap.servers", address.toString()), serializer, serializer)) {
+      assertThat(failing.commitRecords("key", List.of(RECORD))).isInstanceOf(Unknown.class);
     }
   }
 }

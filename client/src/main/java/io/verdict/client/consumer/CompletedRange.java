@@ -3,6 +3,7 @@ package io.verdict.client.consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param identity null if release 0.2 stored the range
  */
 record CompletedRange(long startOffset, long endOffset, @Nullable Identity identity) {
-  static final String TOPIC_ID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+  private static final String TOPIC_ID_PATTERN =
+      "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
   private static final Pattern METADATA =
       Pattern.compile(
@@ -48,27 +50,24 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
     return new CompletedRange(startOffset, records.get(records.size() - 1).offset() + 1, identity);
   }
 
-  /** Returns null unless {@code stored} is a range that may belong to {@code topicId}. */
-  static @Nullable CompletedRange decodeRange(@Nullable OffsetAndMetadata stored, UUID topicId) {
-    if (stored == null) {
-      return null;
+  static Optional<CompletedRange> decodeRange(@Nullable OffsetAndMetadata stored) {
+    Matcher matcher = METADATA.matcher(stored == null ? "" : stored.metadata());
+    if (stored == null || !matcher.matches()) {
+      return Optional.empty();
     }
-    Matcher matcher = METADATA.matcher(stored.metadata());
-    if (!matcher.matches()) {
-      return null;
-    }
-    Identity identity = null;
-    if (matcher.group(2) != null) {
-      if (!topicId.equals(UUID.fromString(matcher.group(2)))) {
-        return null;
-      }
-      identity =
-          new Identity(
-              topicId,
-              Long.parseLong(matcher.group(3)),
-              Long.parseUnsignedLong(matcher.group(4), 16));
-    }
-    return new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity);
+    Identity identity =
+        matcher.group(2) == null
+            ? null
+            : new Identity(
+                UUID.fromString(matcher.group(2)),
+                Long.parseLong(matcher.group(3)),
+                Long.parseUnsignedLong(matcher.group(4), 16));
+    return Optional.of(
+        new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity));
+  }
+
+  boolean matchesTopic(UUID topicId) {
+    return identity == null || identity.topicId().equals(topicId);
   }
 
   OffsetAndMetadata encodeRange() {

@@ -3,16 +3,18 @@ package io.verdict.client.consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,15 +28,14 @@ import org.jspecify.annotations.Nullable;
  * for reconciliation. The ranges are stored as the offsets of a second group, which a reset of the
  * first does not touch.
  *
- * <p>A range has a start, because an operator may have skipped records. A lost or overwritten range
- * only causes more reconciliation.
+ * <p>A range has a start, because an operator may have skipped records. A lost range only causes
+ * more reconciliation. The first group's offset has a copy as its metadata, which a former member
+ * cannot overwrite.
  *
  * <p>Kafka's consumer names a topic only by its name. Records count as those of a topic id if the
  * name had that id both before and after their fetch.
  */
 final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
-  private static final Pattern TOPIC_ID = Pattern.compile(CompletedRange.TOPIC_ID_PATTERN);
-
   private final Consumer<K, V> source;
   private final Consumer<?, ?> store;
   private final Function<String, Optional<UUID>> findTopicId;
@@ -43,6 +44,9 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   private final Map<TopicPartition, UUID> topicIds = new HashMap<>();
 
   private final Map<TopicPartition, CompletedRange> ranges = new HashMap<>();
+
+  /** What this consumer last read from the store or wrote to it. */
+  private final Map<TopicPartition, OffsetAndMetadata> lastStoredOffsets = new HashMap<>();
 
   /** What was completed since the assignment, which may not have reached the stored range yet. */
   private final Map<TopicPartition, CompletedRange> ownRanges = new HashMap<>();
@@ -87,11 +91,17 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         continue;
       }
       if (unloaded.contains(partition)) {
-        ranges.compute(
-            partition,
-            (key, unused) -> CompletedRange.decodeRange(storedOffsets.get(key), topicId));
         OffsetAndMetadata groupOffset = groupOffsets.get(partition);
-        if (isOffsetOfAnotherTopic(groupOffset, topicId)) {
+        lastStoredOffsets.compute(partition, (key, unused) -> storedOffsets.get(key));
+        Stream.of(storedOffsets, groupOffsets)
+            .flatMap(offsets -> CompletedRange.decodeRange(offsets.get(partition)).stream())
+            .filter(range -> range.matchesTopic(topicId))
+            .max(Comparator.comparingLong(CompletedRange::endOffset))
+            .ifPresent(range -> ranges.put(partition, range));
+        // A commit that Kafka's consumer retries can reach a new topic of the same name.
+        if (CompletedRange.decodeRange(groupOffset)
+            .filter(range -> !range.matchesTopic(topicId))
+            .isPresent()) {
           rewindPartition(partition);
           continue;
         }
@@ -121,6 +131,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   Map<TopicPartition, OffsetAndMetadata> storeRanges(
       Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted) {
     Map<TopicPartition, UUID> currentIds = findTopicIds(admitted.keySet());
+    Map<TopicPartition, OffsetAndMetadata> latestOffsets = store.committed(currentIds.keySet());
     Map<TopicPartition, OffsetAndMetadata> storedOffsets = new HashMap<>();
     Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
     admitted.forEach(
@@ -131,17 +142,21 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
                 CompletedRange.coverRecords(
                     topicId, requireNonNull(readOffsets.get(partition)), records);
             CompletedRange own = ownRanges.merge(partition, added, CompletedRange::mergeRange);
-            storedOffsets.put(
-                partition, ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange());
+            OffsetAndMetadata encoded =
+                ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange();
+            if (!hasSuccessor(partition, topicId, latestOffsets.get(partition), encoded.offset())) {
+              storedOffsets.put(partition, encoded);
+            }
             groupOffsets.put(
                 partition,
                 new OffsetAndMetadata(
                     added.endOffset(),
                     records.get(records.size() - 1).leaderEpoch(),
-                    topicId.toString()));
+                    encoded.metadata()));
           }
         });
     store.commitSync(storedOffsets);
+    lastStoredOffsets.putAll(storedOffsets);
     groupOffsets.forEach((partition, end) -> readOffsets.put(partition, end.offset()));
     return groupOffsets;
   }
@@ -157,14 +172,17 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
     partitions.forEach(topicIds::remove);
     partitions.forEach(ranges::remove);
     partitions.forEach(ownRanges::remove);
+    partitions.forEach(lastStoredOffsets::remove);
     partitions.forEach(readOffsets::remove);
   }
 
-  /** A commit that Kafka's consumer retries can reach a new topic of the same name. */
-  private static boolean isOffsetOfAnotherTopic(@Nullable OffsetAndMetadata offset, UUID topicId) {
-    return offset != null
-        && TOPIC_ID.matcher(offset.metadata()).matches()
-        && !offset.metadata().equals(topicId.toString());
+  /** A consumer that was paused during a poll must not replace its successor's longer range. */
+  private boolean hasSuccessor(
+      TopicPartition partition, UUID topicId, @Nullable OffsetAndMetadata stored, long endOffset) {
+    return !Objects.equals(stored, lastStoredOffsets.get(partition))
+        && CompletedRange.decodeRange(stored)
+            .filter(range -> range.matchesTopic(topicId) && range.endOffset() >= endOffset)
+            .isPresent();
   }
 
   private void rewindPartition(TopicPartition partition) {

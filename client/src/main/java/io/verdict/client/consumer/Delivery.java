@@ -57,7 +57,7 @@ final class Delivery<K, V> {
       String key = handler.getIdempotencyKey(record);
       Limits.checkKey("idempotencyKey", key);
       state = new Unclaimed(key);
-    } catch (RuntimeException failure) {
+    } catch (Exception failure) {
       state = createUnreconciled(Reason.INVALID_KEY, failure);
     }
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens the native clients of a {@link VerdictKafkaProducer}. Tests substitute a mock. */
 class NativeClients {
   private final Map<String, Object> properties;
+  private volatile @Nullable VerdictProducer<byte[], byte[]> producer;
   private @Nullable VerdictAdmin admin;
   private boolean isClosed;
 
@@ -32,7 +33,10 @@ class NativeClients {
 
   OutcomeProducer<byte[], byte[]> openProducer() {
     try {
-      return VerdictProducer.open(properties, new ByteArraySerializer(), new ByteArraySerializer());
+      VerdictProducer<byte[], byte[]> opened =
+          VerdictProducer.open(properties, new ByteArraySerializer(), new ByteArraySerializer());
+      producer = opened;
+      return opened;
     } catch (VerdictException failure) {
       throw convertException(failure);
     }
@@ -91,7 +95,13 @@ class NativeClients {
       throw new IllegalStateException("The producer is closed");
     }
     if (admin == null) {
-      admin = VerdictAdmin.open(properties);
+      Map<String, Object> adminProperties = new HashMap<>(properties);
+      VerdictProducer<byte[], byte[]> opened = producer;
+      if (opened != null) {
+        // The configured servers may have stopped since the producer connected.
+        adminProperties.put("bootstrap.servers", String.join(",", opened.listNodeAddresses()));
+      }
+      admin = VerdictAdmin.open(adminProperties);
     }
     return admin;
   }

@@ -74,7 +74,7 @@ final class PendingSends {
         if (callback != null) {
           callback.onCompletion(metadata, failure);
         }
-      } catch (RuntimeException | Error thrown) {
+      } catch (Throwable thrown) {
         // Thrown from commitTransaction, it would make a commit look failed.
         LoggerFactory.getLogger(PendingSends.class)
             .error("The callback of a record for topic '{}' failed", record.topic(), thrown);

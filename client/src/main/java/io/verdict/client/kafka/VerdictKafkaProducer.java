@@ -160,6 +160,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     }
     try {
       Transaction transaction = opened.beginTransaction();
+      transaction.suspendTimeout();
       current =
           new CurrentTransaction(
               transaction,

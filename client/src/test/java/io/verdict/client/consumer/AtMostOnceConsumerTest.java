@@ -204,6 +204,38 @@ class AtMostOnceConsumerTest {
   }
 
   @Test
+  void keepsTheRangeOfASuccessorWhenAPausedConsumerResumes() {
+    afterCall =
+        () -> {
+          afterCall = () -> {};
+          finishPoll(openConsumer(0, "a", "b", "c"));
+        };
+    finishPoll(openConsumer(0, "a"));
+    calls.clear();
+
+    finishPoll(openConsumer(0, "a", "b", "c"));
+
+    assertThat(calls).isEmpty();
+  }
+
+  @Test
+  void repairsAnOverwrittenRangeFromTheGroupsOffset() {
+    finishPoll(openConsumer(0, "a"));
+    Map<TopicPartition, OffsetAndMetadata> staleRange = rangeStore.committed(Set.of(PARTITION));
+    finishPoll(openConsumer(1, "b"));
+    Map<TopicPartition, OffsetAndMetadata> groupOffset = source.committed(Set.of(PARTITION));
+    rangeStore.commitSync(staleRange);
+    AtMostOnceConsumer<String, String> successor = openConsumer(2, "c");
+    source.commitSync(groupOffset);
+    finishPoll(successor);
+    calls.clear();
+
+    finishPoll(openConsumer(0, "a", "b", "c"));
+
+    assertThat(calls).isEmpty();
+  }
+
+  @Test
   void claimsTheRecordsOfARangeWithoutAnIdentity() {
     rangeStore.commitSync(Map.of(PARTITION, new OffsetAndMetadata(3, "0")));
     claimKey("a");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
+import io.verdict.client.UndeclaredExceptions;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
@@ -218,5 +219,17 @@ class VerdictKafkaProducerTest {
                 method.getName().equals("flushTransactionAsync")
                     ? written
                     : method.invoke(cluster, arguments));
+  }
+
+  @Test
+  void commitsAlthoughACallbackThrowsACheckedException() {
+    try (var producer = beginTransaction(60_000)) {
+      producer.send(RECORD, (metadata, failure) -> UndeclaredExceptions.throwIoException());
+      Future<RecordMetadata> later = producer.send(RECORD);
+
+      producer.commitTransaction();
+
+      assertThat(later).isDone();
+    }
   }
 }

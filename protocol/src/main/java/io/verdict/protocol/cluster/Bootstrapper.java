@@ -11,6 +11,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.TransportRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,9 +19,6 @@ import java.util.function.Consumer;
 /** Asks the bootstrap servers in turn for the cluster's description. */
 final class Bootstrapper implements ConnectionHandler {
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
-
-  /** A further attempt reaches another IP address of the same host name. */
-  private static final long REPETITION_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private record Attempt(Address address, Connection connection, long startNanos) {}
 
@@ -72,7 +70,8 @@ final class Bootstrapper implements ConnectionHandler {
           .noneMatch(
               attempt ->
                   attempt.address.equals(address)
-                      && loop.getActiveNanos() - attempt.startNanos < REPETITION_INTERVAL_NANOS)) {
+                      && loop.getActiveNanos() - attempt.startNanos
+                          < TransportRules.NEXT_ADDRESS_DELAY_NANOS)) {
         Connection connection = loop.connect(address, GroupIds.METADATA, this);
         attempts.add(new Attempt(address, connection, loop.getActiveNanos()));
         connection.send(new GetDescription());

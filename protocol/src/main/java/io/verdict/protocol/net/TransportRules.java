@@ -16,6 +16,9 @@ public final class TransportRules {
   /** Above this many unsent bytes, the connection is closed. */
   public static final int MAX_UNSENT_BYTES = 64 << 20;
 
+  /** After this, a second attempt beside a silent one tries another IP address of its host name. */
+  public static final long NEXT_ADDRESS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private TransportRules() {}
 
   /** Returns why {@code remote} must not connect to {@code local}, or null if it may. */
