@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import io.verdict.client.ClusterLoss;
 import io.verdict.server.identity.ClusterBackup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,13 @@ import picocli.CommandLine.Option;
     description = "Back up and restore a whole cluster, while all its nodes are stopped.")
 final class BackupCommand {
   record NodeReport(int nodeId, String directory) {}
+
+  record RestoreReport(
+      int nodeId,
+      String directory,
+      List<Integer> missingNodeIds,
+      List<Integer> unstoppedNodeIds,
+      List<String> consequences) {}
 
   record VerificationReport(
       List<Integer> nodeIds,
@@ -111,11 +119,24 @@ final class BackupCommand {
       throws IOException {
     ClusterBackup.Summary summary = option.getBackup().checkManifests();
     option.getBackup().restoreNode(nodeId, dataDirectory);
+    List<String> consequences =
+        List.of(
+            ClusterLoss.ACKNOWLEDGEMENT_NOTICE,
+            "Cluster version 1 rises to 2, whatever cluster.version.max is.");
     output.printReport(
-        new NodeReport(nodeId, dataDirectory.toString()),
+        new RestoreReport(
+            nodeId,
+            dataDirectory.toString(),
+            summary.missingNodeIds(),
+            summary.unstoppedNodeIds(),
+            consequences),
         () ->
-            "Restored node %d as of %s. Restore every other node before you start it.%s"
-                .formatted(nodeId, summary.creationTime(), describeDefects(summary)));
+            "Restored node %d as of %s. Restore every other node before you start it.%s\n%s"
+                .formatted(
+                    nodeId,
+                    summary.creationTime(),
+                    describeDefects(summary),
+                    String.join("\n", consequences)));
   }
 
   private static String describeDefects(ClusterBackup.Summary summary) {

@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.verdict.client.ClusterLoss;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.server.health.RecoveryProcedure;
@@ -86,8 +87,9 @@ final class RecoverCommand implements Callable<Integer> {
         ? "Partitions: the latest records may be lost and their offsets reused, so a committed"
             + " transaction may be incomplete."
         : "State log: the latest decisions, keys and epochs may be lost, so a handle may"
-            + " get the error OUTCOME_LOST and a key may commit again. Restart every producer, and"
-            + " reconcile the last checkouts before the failure.";
+            + " get the error OUTCOME_LOST. Restart every producer, and"
+            + " reconcile the last checkouts before the failure. "
+            + ClusterLoss.ACKNOWLEDGEMENT_NOTICE;
   }
 
   private static String formatReport(Report report) {

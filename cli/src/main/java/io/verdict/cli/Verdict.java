@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       AuditCommand.class,
       RecoverCommand.class,
       BackupCommand.class,
+      LossCommand.class,
       TopicCommand.class,
       BrokerCommand.class,
       UserCommand.class,

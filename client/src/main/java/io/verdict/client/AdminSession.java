@@ -11,13 +11,16 @@ import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.HealthMessage;
+import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
@@ -156,7 +159,11 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     this.loop = loop;
     this.config = config;
     cluster =
-        new ClusterClient(loop, config.getBootstrapAddresses(), this, ClusterClient.Role.CLIENT);
+        new ClusterClient(
+            new RunWitness(loop, this::getMetadata),
+            config.getBootstrapAddresses(),
+            this,
+            ClusterClient.Role.CLIENT);
     cluster.addListener(this);
     retries = RetryScheduler.followCluster(loop, cluster, config.createBackoff(RESEND_RATE));
     requests = new RequestTable<>(retries, (request, cause) -> sendRequest(request));
@@ -171,6 +178,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
         "a server of bootstrap.servers=" + config.getBootstrapAddresses(),
         () -> cluster.getDescription() != null,
         () -> action.accept(call));
+  }
+
+  private ClusterMetadata getMetadata() {
+    return cluster.getMetadata();
   }
 
   ClusterDescription getDescription() {
@@ -230,6 +241,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       deliverResponse(health.requestId(), ErrorCode.NONE, message);
     } else if (message instanceof HealthMessage.TransactionalIdResult result) {
       deliverResponse(result.requestId(), result.error(), message);
+    } else if (message instanceof LossMessage.LossStatus status) {
+      deliverResponse(status.requestId(), status.error(), message);
     } else if (message instanceof NodeMessage.NodeStatus status) {
       deliverResponse(status.requestId(), ErrorCode.NONE, message);
     }
@@ -259,6 +272,17 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     }
     Connection connection = cluster.getConnection(nodeId, groupId);
     if (connection == null || !connection.isWritable()) {
+      return false;
+    }
+    if (request.message instanceof LossMessage && !connection.supportsVersion(Versions.V3)) {
+      // The log of an older leader cannot hold a loss that needs an acknowledgement.
+      if (request.message instanceof LossMessage.GetLoss query) {
+        loop.execute(
+            () ->
+                onMessage(
+                    connection,
+                    new LossMessage.LossStatus(query.requestId(), ErrorCode.NONE, null)));
+      }
       return false;
     }
     connection.send(request.message);

@@ -15,7 +15,7 @@ final class Decisions {
   static final String EXPIRED_DETAIL =
       "The key is older than the retention horizon, or its handle is older than the resolve window, and no commit of it is stored; it may have been committed (EXPIRED)";
   static final String LOST_DETAIL =
-      "A restore or a recovery of the cluster may have lost this outcome; it may have been committed (OUTCOME_LOST)";
+      "A restore or a recovery of the cluster may have lost this outcome; it may have been committed (OUTCOME_LOST). For a new key, pass its creation time, or have the operator run `verdict loss acknowledge`";
 
   private Decisions() {}
 

@@ -60,6 +60,9 @@ final class GatewayClient implements GatewayPool.Owner {
 
   final long maxLeaderConnections;
 
+  /** Opens all of the producer's connections. */
+  final RunWitness runWitness;
+
   private final EventLoop loop;
   private final MetadataFollower follower = new MetadataFollower();
   private final GatewayPool pool;
@@ -82,7 +85,8 @@ final class GatewayClient implements GatewayPool.Owner {
     retries =
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
     retries.setTransferTime(this::getTransferNanos);
-    pool = new GatewayPool(loop, config.getBootstrapAddresses(), this);
+    runWitness = new RunWitness(loop, follower::getImage);
+    pool = new GatewayPool(runWitness, config.getBootstrapAddresses(), this);
     timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
     pool.checkGateways();
   }

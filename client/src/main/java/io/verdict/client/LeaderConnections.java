@@ -144,7 +144,7 @@ final class LeaderConnections {
 
     Link(BrokerMetadata broker, int loopIndex) {
       nodeId = broker.nodeId();
-      connection = loop.connect(broker.address(), loopIndex, this);
+      connection = view.runWitness.connect(broker.address(), loopIndex, this);
       suspendLink();
     }
 

@@ -32,6 +32,29 @@ public record ToolRequests(VerdictAdmin admin) {
     return admin.startCall((calls, call) -> calls.getNodeStatus(call, nodeId));
   }
 
+  /** Asks every shard for its last loss. It needs DESCRIBE on the cluster. */
+  public CompletableFuture<ClusterLoss> getLossAsync() {
+    return acknowledgeLossAsync(ClusterLoss.NONE);
+  }
+
+  /** The blocking form of {@link #getLossAsync}. */
+  public ClusterLoss getLoss() {
+    return admin.awaitCall(this::getLossAsync);
+  }
+
+  /**
+   * Acknowledges {@code loss}, but no later one, and returns the new state. It needs ALTER on the
+   * cluster.
+   */
+  public CompletableFuture<ClusterLoss> acknowledgeLossAsync(ClusterLoss loss) {
+    return admin.startCall((calls, call) -> new LossCalls(calls.session).queryShards(call, loss));
+  }
+
+  /** The blocking form of {@link #acknowledgeLossAsync}. */
+  public ClusterLoss acknowledgeLoss(ClusterLoss loss) {
+    return admin.awaitCall(() -> acknowledgeLossAsync(loss));
+  }
+
   /** Returns the ACLs and SCRAM users, which {@link VerdictAdmin#performOperation} changes. */
   public AccessDescription describeAccess() {
     return admin.awaitCall(() -> admin.startCall(AdminCalls::describeAccess));

@@ -35,7 +35,7 @@ final class SimulatedNode {
   final SimulatedDisk disk;
 
   private final RunContext context;
-  private final ComponentConfigs components;
+  private ComponentConfigs components;
 
   /** The stores are not files of the disk, so the directory id ties them to its contents. */
   private Map<Long, SimulatedKeyValueStores> storesByDirectoryId = new TreeMap<>();
@@ -57,6 +57,11 @@ final class SimulatedNode {
     this.config = config;
     this.components = components;
     this.disk = new SimulatedDisk(context.simulator);
+  }
+
+  /** Sets the configuration of the next process. */
+  void setComponents(ComponentConfigs newComponents) {
+    components = newComponents;
   }
 
   int getNodeId() {

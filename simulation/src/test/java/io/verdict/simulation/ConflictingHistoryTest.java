@@ -102,6 +102,28 @@ class ConflictingHistoryTest {
     assertThat(messages).noneMatch(Message.NodeOnly.class::isInstance);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoriesThatARecoveryReplacedFormNoMajority(boolean wasRestored) {
+    if (wasRestored) {
+      backup.replaceDisks(cluster.nodes);
+      startNodes(cluster.nodes);
+    }
+    ClusterCopy volumes = ClusterCopy.copyNodes(scenario);
+    List<SimulatedNode> replacedNodes = cluster.controllers.subList(0, 2);
+    List<Long> replacedIds = listDirectoryIds().subList(0, 2);
+    replacedNodes.forEach(SimulatedNode::eraseDisk);
+    clients.recoverGroups();
+
+    cluster.nodes.forEach(SimulatedNode::losePower);
+    volumes.replaceDisks(replacedNodes);
+    replacedNodes.forEach(node -> node.expectHalt("old copy"));
+    startNodes(listOtherNodes(cluster.controllers.get(2)));
+
+    assertThat(replacedNodes)
+        .noneMatch(node -> node.isServing() && replacedIds.contains(node.getDirectoryId()));
+  }
+
   private void commitKey(String key) {
     var producer = clients.openProducer(null);
     assertThat(clients.commitKey(producer, key, clients.getNow())).isInstanceOf(Committed.class);

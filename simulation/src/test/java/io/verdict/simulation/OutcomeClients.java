@@ -3,9 +3,11 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.client.ClusterLoss;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
 import io.verdict.client.Outcome;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.Transaction;
 import io.verdict.client.Unknown;
 import io.verdict.client.VerdictAdmin;
@@ -20,6 +22,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -37,11 +40,13 @@ final class OutcomeClients {
 
   final VerdictAdmin admin;
   private final Scenario scenario;
+  private final SimulatedProcess process;
   private final EventLoop loop;
 
   OutcomeClients(Scenario scenario) {
     this.scenario = scenario;
-    loop = scenario.context.simulator.startProcess("application", 1).getLoops().get(0);
+    process = scenario.context.simulator.startProcess("application", 1);
+    loop = process.getLoops().get(0);
     admin = VerdictAdmin.open(scenario.cluster.createClientConfig(), loop);
   }
 
@@ -133,6 +138,19 @@ final class OutcomeClients {
                     })
                 .send(request));
     return waitFor(response);
+  }
+
+  ClusterLoss getLoss() {
+    return waitFor(new ToolRequests(admin).getLossAsync());
+  }
+
+  void acknowledgeLoss(ClusterLoss loss) {
+    waitFor(new ToolRequests(admin).acknowledgeLossAsync(loss));
+  }
+
+  /** Ends the application, so that none of its clients is a witness of a rollback. */
+  void killProcess() {
+    process.kill();
   }
 
   void assertError(CompletableFuture<?> call, ErrorCode expected) {

@@ -202,6 +202,7 @@ class RollbackTest {
   private void restoreNodes(ClusterCopy copies) {
     copies.replaceDisks(scenario.cluster.nodes);
     startNodes();
+    clients.acknowledgeLoss(clients.getLoss());
   }
 
   private void startNodes() {

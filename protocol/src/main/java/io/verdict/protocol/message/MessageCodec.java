@@ -15,6 +15,7 @@ public final class MessageCodec {
               Map.entry(3, CoordinatorMessage.class),
               Map.entry(4, BrokerMessage.class),
               Map.entry(5, AuditMessage.class),
+              Map.entry(6, LossMessage.class),
               Map.entry(8, GatewayMessage.class),
               Map.entry(9, TunnelMessage.class),
               Map.entry(11, EvidenceMessage.class),

@@ -43,6 +43,7 @@ import io.verdict.protocol.message.EvidenceMessage.MarkHorizon;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
+import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Limits;
@@ -56,6 +57,7 @@ import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +77,6 @@ public final class Coordinator {
    * @param initialVoters the founding membership, used only by replicas that are not yet stored
    * @param leadershipListener is given each replica that is elected or gains leadership, to
    *     announce it
-   * @param restorePoint null unless the data directory was restored from a backup
    */
   public Coordinator(
       LoopContext context,
@@ -85,7 +86,7 @@ public final class Coordinator {
       Worker.Factory workers,
       KeyValueStore.Factory stores,
       Consumer<Replica> leadershipListener,
-      @Nullable RestorePoint restorePoint,
+      LossPolicy lossPolicy,
       CoordinatorConfig config) {
     shardCount = description.shardCount();
     shardsByNumber = new Shard[shardCount];
@@ -108,7 +109,8 @@ public final class Coordinator {
                         brokers,
                         config,
                         leadershipListener,
-                        restorePoint));
+                        lossPolicy));
+        shard.onOpened();
         ownedShards.add(shard);
         shardsByNumber[number] = shard;
       }
@@ -120,6 +122,7 @@ public final class Coordinator {
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());
     registerEvidenceHandlers(context.dispatcher());
+    registerLossHandlers(context.dispatcher());
     context.cluster().addListener(new ClusterListener(context.cluster()));
     context.loop().scheduleRepeating(TICK_INTERVAL_NANOS, () -> ownedShards.forEach(Shard::onTick));
   }
@@ -381,6 +384,35 @@ public final class Coordinator {
         MarkHorizon.class,
         (connection, message) ->
             runOnShard(message.shard(), shard -> shard.deferralMarker.handleHorizon(message)));
+  }
+
+  private void registerLossHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        LossMessage.GetLoss.class,
+        (connection, message) ->
+            routeLossRequest(
+                connection, message.requestId(), message.shard(), OptionalLong.empty()));
+    dispatcher.register(
+        LossMessage.AcknowledgeLoss.class,
+        (connection, message) ->
+            routeLossRequest(
+                connection,
+                message.requestId(),
+                message.shard(),
+                OptionalLong.of(message.lossId())));
+    dispatcher.register(
+        LossMessage.ReportRollback.class,
+        (connection, message) ->
+            runOnShard(message.shard(), shard -> shard.handleRollback(connection, message)));
+  }
+
+  private void routeLossRequest(
+      Connection connection, long requestId, int shard, OptionalLong acknowledgedLossId) {
+    routeToLeader(
+        shard >= 0 && shard < shardCount,
+        shard,
+        leader -> leader.losses().handleRequest(connection, requestId, acknowledgedLossId),
+        error -> connection.send(new LossMessage.LossStatus(requestId, error, null)));
   }
 
   private void runOnShard(int shardNumber, Consumer<Shard> handler) {

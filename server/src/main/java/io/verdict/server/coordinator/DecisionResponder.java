@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopMetrics;
@@ -58,7 +59,7 @@ final class DecisionResponder {
   /** Also pushes, since the leader that decided may have failed before it did. */
   void answerLaterRequest(TransactionRequest request, Decision decision) {
     if (request.requester() instanceof Requester.Client
-        && state.getTimeline().isPresumedByLoss(decision)) {
+        && state.isOutcomeLost(request.id(), decision)) {
       sendUndecided(request, ErrorCode.UNKNOWN_PRODUCER);
     } else if (!deferralMarker.sendStableCommit(request, decision)) {
       sendAppliedDecision(request, decision, store, state.getLogTimeMillis());
@@ -76,7 +77,13 @@ final class DecisionResponder {
     if (error != ErrorCode.NONE) {
       metrics.decisionRefusals().incrementCount(error);
     }
-    request.requester().sendUndecided(request.id(), error, state.getLogTimeMillis());
+    // A relay reports wire version 1 for every client, but a key's age implies version 2.
+    boolean mayBeVersion1 =
+        request.requester().connection().getPeer().wireVersion() < Versions.V2
+            && !(request instanceof TransactionRequest.Commit commit && commit.keyAge() != null);
+    ErrorCode reported =
+        error == ErrorCode.OUTCOME_LOST && mayBeVersion1 ? ErrorCode.UNKNOWN_PRODUCER : error;
+    request.requester().sendUndecided(request.id(), reported, state.getLogTimeMillis());
   }
 
   void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {

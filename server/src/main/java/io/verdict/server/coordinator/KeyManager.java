@@ -72,6 +72,9 @@ final class KeyManager {
 
   /** Returns why a transaction must neither commit its key nor report {@code record}, or NONE. */
   ErrorCode getAgeError(@Nullable KeyRecord record, @Nullable KeyAge age) {
+    if (state.getWithheldOutcomes().containsKey(record, age != null)) {
+      return ErrorCode.OUTCOME_LOST;
+    }
     return age == null
         ? ErrorCode.NONE
         : horizon.getAgeError(record, horizon.getCurrentAgeMillis(age));
@@ -127,21 +130,31 @@ final class KeyManager {
         });
   }
 
+  private ErrorCode getKeyError(KeyRequest request, @Nullable KeyRecord record) {
+    // A lookup of an unstored key changes nothing, and its answer names the lost intervals.
+    if ((record != null || request.resolve())
+        && state.getWithheldOutcomes().containsKey(record, request.hasCreationTime())) {
+      return ErrorCode.OUTCOME_LOST;
+    }
+    return request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
+        ? horizon.getAgeError(record, request.ageMillis())
+        : horizon.getHandleError(record, request.handleLogTimeMillis());
+  }
+
   private void answerRequest(
       Connection connection, KeyRequest request, @Nullable KeyRecord record) {
     String key = request.key();
     boolean hasHandle = request.handleLogTimeMillis() != ResolveKey.NO_HANDLE;
-    ErrorCode error =
-        hasHandle
-            ? horizon.getHandleError(record, request.handleLogTimeMillis())
-            : horizon.getAgeError(record, request.ageMillis());
+    ErrorCode error = getKeyError(request, record);
     if (record != null && record.logIndex() == 0) {
       log.runAfterCommit(() -> handleRequest(connection, request));
     } else if (error != ErrorCode.NONE) {
       connection.send(
           createRefusal(
               request.requestId(),
-              hasHandle && error == ErrorCode.OUTCOME_LOST ? ErrorCode.UNKNOWN_PRODUCER : error));
+              !request.hasCreationTime() && error == ErrorCode.OUTCOME_LOST
+                  ? ErrorCode.UNKNOWN_PRODUCER
+                  : error));
     } else if (!request.resolve()) {
       connection.send(createStatus(request.requestId(), record));
     } else if (record == null) {

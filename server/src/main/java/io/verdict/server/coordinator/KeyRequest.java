@@ -12,14 +12,20 @@ import io.verdict.protocol.transaction.Limits;
  * @param ageMillis the key's age, or 0 if the caller gave none
  */
 record KeyRequest(
-    long requestId, String key, boolean resolve, long handleLogTimeMillis, long ageMillis) {
+    long requestId,
+    String key,
+    boolean resolve,
+    long handleLogTimeMillis,
+    long ageMillis,
+    boolean hasCreationTime) {
   static KeyRequest fromMessage(LookupKey message) {
-    return new KeyRequest(message.requestId(), message.key(), false, ResolveKey.NO_HANDLE, 0);
+    return new KeyRequest(
+        message.requestId(), message.key(), false, ResolveKey.NO_HANDLE, 0, false);
   }
 
   static KeyRequest fromMessage(ResolveKey message) {
     return new KeyRequest(
-        message.requestId(), message.key(), true, message.handleLogTimeMillis(), 0);
+        message.requestId(), message.key(), true, message.handleLogTimeMillis(), 0, false);
   }
 
   static KeyRequest fromMessage(QueryDatedKey message) {
@@ -28,7 +34,8 @@ record KeyRequest(
         message.key(),
         message.resolve(),
         ResolveKey.NO_HANDLE,
-        message.ageMillis());
+        message.ageMillis(),
+        true);
   }
 
   boolean isValid() {

@@ -47,6 +47,13 @@ final class LeaderLog {
   private long nextWallClockLogTimeMillis;
   private int waitingTaskCount;
   private boolean flushScheduled;
+
+  /**
+   * A replica stores its commit index only with a later entry, and a recovery withholds the
+   * outcomes beyond it. So an idle leader follows its last records with an empty entry.
+   */
+  private boolean endsWithRecords;
+
   private boolean active = true;
 
   private static final class Batch {
@@ -169,7 +176,8 @@ final class LeaderLog {
   void onTick() {
     if (bufferedBatches.isEmpty()
         && appendedBatches.isEmpty()
-        && getLogTimeMillis() - lastEntryLogTimeMillis >= LOG_TIME_INTERVAL_MILLIS
+        && (endsWithRecords
+            || getLogTimeMillis() - lastEntryLogTimeMillis >= LOG_TIME_INTERVAL_MILLIS)
         // Also on a full disk, whose space only the expiry of keys may be able to free.
         && getResolutionError() == ErrorCode.NONE) {
       bufferedBatches.add(new Batch());
@@ -211,6 +219,7 @@ final class LeaderLog {
   }
 
   private void appendBatch(Batch batch) {
+    endsWithRecords = !batch.records.isEmpty();
     lastEntryLogTimeMillis = getLogTimeMillis();
     if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis
         && metadata.getClusterVersion() >= Versions.V2) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the transactional ids of a home shard, on its leader. It decides nothing. */
@@ -41,6 +42,13 @@ final class ProducerDirectory {
   private record EpochSummary(
       EpochId id, long lastSequence, @Nullable Decision lastDecision, boolean isLastOpen) {}
 
+  /**
+   * The last stored epoch of a transactional id; an open one has the highest {@code closeLogIndex}.
+   */
+  private record LatestEpoch(@Nullable ProducerDescription description, long closeLogIndex) {
+    static final LatestEpoch ABSENT = new LatestEpoch(null, 0);
+  }
+
   ProducerDirectory(
       ShardState state,
       ShardStore store,
@@ -62,28 +70,64 @@ final class ProducerDirectory {
       return;
     }
     pendingCount++;
-    Consumer<@Nullable List<ProducerDescription>> callback =
-        producers -> {
+    Consumer<ProducerDescriptions> callback =
+        response -> {
           pendingCount--;
-          connection.send(
-              producers == null
-                  ? createRefusal(message, ErrorCode.LIMIT_EXCEEDED)
-                  : new ProducerDescriptions(message.requestId(), ErrorCode.NONE, producers));
+          connection.send(response);
         };
     String transactionalId = message.transactionalId();
     log.confirmLeadership(
         () -> {
           if (transactionalId == null) {
-            listOpenEpochs(callback);
+            listOpenEpochs(
+                producers ->
+                    callback.accept(
+                        producers == null
+                            ? createRefusal(message, ErrorCode.LIMIT_EXCEEDED)
+                            : new ProducerDescriptions(
+                                message.requestId(), ErrorCode.NONE, producers)));
           } else {
-            store.runQuery(
-                schema -> Optional.ofNullable(schema.getLatestEpoch(transactionalId)),
-                latest ->
-                    latest.ifPresentOrElse(
-                        id -> describeEpoch(transactionalId, id, callback),
-                        () -> callback.accept(List.of())));
+            readLatestEpoch(
+                transactionalId,
+                latest -> callback.accept(describeLatestEpoch(connection, message, latest)));
           }
         });
+  }
+
+  private void readLatestEpoch(String transactionalId, Consumer<LatestEpoch> callback) {
+    store.runQuery(
+        schema -> Optional.ofNullable(schema.getLatestEpoch(transactionalId)),
+        latest ->
+            latest.ifPresentOrElse(
+                id -> describeEpoch(transactionalId, id, callback),
+                () -> callback.accept(LatestEpoch.ABSENT)));
+  }
+
+  private ProducerDescriptions describeLatestEpoch(
+      Connection connection, DescribeProducers message, LatestEpoch latest) {
+    Timeline.Loss loss = state.getTimeline().getLastLoss();
+    // A node asks for Kafka's DescribeTransactions, which stream processors need for their
+    // recovery.
+    if (loss != null
+        && latest.closeLogIndex() <= loss.logIndex()
+        && connection.getPeer().node() == null) {
+      return createRefusal(message, ErrorCode.UNKNOWN_PRODUCER);
+    }
+    return new ProducerDescriptions(
+        message.requestId(),
+        ErrorCode.NONE,
+        Stream.ofNullable(latest.description()).map(this::omitLostOutcome).toList());
+  }
+
+  private ProducerDescription omitLostOutcome(ProducerDescription producer) {
+    TransactionId id = producer.latestTransaction();
+    Decision decision = producer.decision();
+    return decision != null && state.isOutcomeLost(id, decision)
+        ? new ProducerDescription(
+            producer.transactionalId(),
+            new TransactionId(id.producerId(), id.epoch(), id.shard(), -1),
+            null)
+        : producer;
   }
 
   void findTransactionalId(Connection connection, FindTransactionalId message) {
@@ -127,19 +171,20 @@ final class ProducerDirectory {
     }
   }
 
-  private void describeEpoch(
-      String transactionalId, EpochId id, Consumer<@Nullable List<ProducerDescription>> callback) {
+  private void describeEpoch(String transactionalId, EpochId id, Consumer<LatestEpoch> callback) {
     ProducerEpoch epoch = state.getOpenEpoch(id.producerId(), id.epoch());
     EpochSummary open = epoch == null ? null : captureEpoch(epoch);
-    store.<List<ProducerDescription>>runQuery(
+    store.runQuery(
         schema -> {
           if (open != null) {
-            return List.of(readDescription(schema, transactionalId, open));
+            return new LatestEpoch(readDescription(schema, transactionalId, open), Long.MAX_VALUE);
           }
           ProducerEpoch closed = schema.getClosedEpoch(id.producerId(), id.epoch());
           return closed == null
-              ? List.of()
-              : List.of(readDescription(schema, transactionalId, summarizeEpoch(closed)));
+              ? LatestEpoch.ABSENT
+              : new LatestEpoch(
+                  readDescription(schema, transactionalId, summarizeEpoch(closed)),
+                  closed.getFencedDecision().logIndex());
         },
         callback);
   }

@@ -3,18 +3,15 @@ package io.verdict.server.coordinator;
 import java.util.Map;
 
 /**
- * Where this node's logs ended in the backup from which it was restored.
+ * Where the logs ended in the backup from which this node was restored.
  *
- * @param lastTerms the term of the last entry, by group id. Every leader after the restore has a
- *     higher one
+ * @param lastTerms the highest term of any replica's last entry, by group id. Every leader after
+ *     the restore has a higher one
  */
 public record RestorePoint(long backupWallClockMillis, Map<Integer, Long> lastTerms) {
-  /** Returns whether a leader has declared the loss that this restore caused. */
-  boolean isDeclared(int groupId, Timeline timeline) {
-    Timeline.Loss loss = timeline.getLastLoss();
-    // The date excludes a loss from before the backup that this replica had not received.
-    return loss != null
-        && loss.term() > lastTerms.getOrDefault(groupId, 0L)
-        && loss.interval().endMillis() >= backupWallClockMillis;
+  /** Returns whether a declaration in {@code term} is that of this restore, or a later one. */
+  boolean isDeclaredBy(int groupId, long term, long wallClockMillis) {
+    // The date excludes a loss from before the backup that no restored replica had received.
+    return term > lastTerms.getOrDefault(groupId, 0L) && wallClockMillis >= backupWallClockMillis;
   }
 }

@@ -1,10 +1,12 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
-import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.LogReader;
@@ -13,12 +15,13 @@ import io.verdict.server.raft.StateMachine;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one shard of the state log. */
 final class Shard implements StateMachine {
+
+  private static final ThrottledLog UPGRADE_WAITS = new ThrottledLog(Shard.class);
 
   final DeferralMarker deferralMarker;
   private final EvidenceServer evidenceServer;
@@ -28,15 +31,18 @@ final class Shard implements StateMachine {
   private final BrokerLinks brokers;
   private final CoordinatorConfig config;
   private final Consumer<Replica> leadershipListener;
-  private final @Nullable RestorePoint restorePoint;
+  private final LossDeclarer lossDeclarer;
   private ShardState state;
   private @Nullable ShardLeader leader;
 
   /** The requests that arrived between this replica's election and its first commit. */
   private List<Runnable> heldRequests = new ArrayList<>();
 
-  /** The entry with which this leader declares a restore before it serves, or 0. */
+  /** The entry with which this leader declares a loss before it serves, or 0. */
   private long declarationIndex;
+
+  private long appliedTerm;
+  private @Nullable ReplicaStart start;
 
   Shard(
       LoopContext context,
@@ -46,8 +52,8 @@ final class Shard implements StateMachine {
       BrokerLinks brokers,
       CoordinatorConfig config,
       Consumer<Replica> leadershipListener,
-      @Nullable RestorePoint restorePoint) {
-    this.restorePoint = restorePoint;
+      LossPolicy lossPolicy) {
+    this.lossDeclarer = new LossDeclarer(context, replica, lossPolicy);
     this.leadershipListener = leadershipListener;
     this.context = context;
     this.replica = replica;
@@ -92,10 +98,37 @@ final class Shard implements StateMachine {
         epoch != null
             && request.getAccessError(epoch.getPrincipal(), context.authorizer()) == ErrorCode.NONE;
     Decision decision = epoch != null && readable ? epoch.getHeapDecision(id.sequence()) : null;
-    if (decision != null) {
+    // The first entry of the current term may withhold the decisions that precede it.
+    if (decision != null && appliedTerm == replica.getTerm()) {
       DecisionResponder.sendAppliedDecision(request, decision, store, getLogTimeMillis());
     } else {
       request.requester().sendUndecided(id, ErrorCode.NOT_LEADER, getLogTimeMillis());
+    }
+  }
+
+  /** Called once the replica has applied the entries that it recovered as committed. */
+  void onOpened() {
+    start =
+        new ReplicaStart(
+            context.loop(),
+            context.loop().getMonotonicNanos(),
+            UnappliedTail.readTail(replica, state).createWithholding());
+  }
+
+  /** Answers only once no declaration is missing. The reporter asks again. */
+  void handleRollback(Connection connection, LossMessage.ReportRollback report) {
+    if (leader == null || start == null || !replica.isLeader()) {
+      return;
+    }
+    if (start.isRollbackUndeclared(report.run(), state.getTimeline())
+        && lossDeclarer.selectVersion(state) >= Versions.V2) {
+      onLeadershipLost();
+      declarationIndex =
+          replica.appendEntry(
+              lossDeclarer.createCommand(state, start.createWithholding(replica.getLastIndex())));
+    } else {
+      connection.send(
+          new LossMessage.RollbackHandled(report.shard(), report.run().incarnationId()));
     }
   }
 
@@ -124,6 +157,9 @@ final class Shard implements StateMachine {
 
   void onTick() {
     releaseHeldRequests();
+    if (leader == null && declarationIndex == 0 && replica.isLeader()) {
+      onLeadershipGained();
+    }
     deferralMarker.onTick();
     store.setLogBaseIndex(replica.getLogReader().getBaseIndex());
     store.submitBatchIfIdle();
@@ -153,6 +189,7 @@ final class Shard implements StateMachine {
     if (leader != null && leader.log().getTerm() != term) {
       onLeadershipLost();
     }
+    appliedTerm = term;
     state.applyEntry(index, StateLogEntry.decodePayload(payload));
     if (leader != null) {
       leader.onEntryApplied(index);
@@ -163,30 +200,15 @@ final class Shard implements StateMachine {
 
   @Override
   public byte[] createRecoveryCommand() {
-    // Log time must not fall below that of the entries that are not applied yet.
-    long logTimeMillis = getLogTimeMillis();
-    for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
-      LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
-      if (entry.type() == LogEntry.Type.COMMAND) {
-        logTimeMillis = StateLogEntry.decodePayload(entry.payload()).logTimeMillis();
-      }
-    }
-    if (!state.getTimeline().hasClusterVersion2(context.cluster().getMetadata())) {
-      return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
-          .encodePayload();
-    }
-    return createLossCommand(logTimeMillis);
+    return lossDeclarer.createCommand(state);
   }
 
-  private byte[] createLossCommand(long lastLogTimeMillis) {
-    long wallClockMillis =
-        Math.max(
-            context.loop().getWallClockMillis(),
-            restorePoint == null ? 0 : restorePoint.backupWallClockMillis());
-    StateRecord.DeclareLoss record =
-        new StateRecord.DeclareLoss(replica.getTerm(), wallClockMillis);
-    return Timeline.createLossEntry(lastLogTimeMillis, record, context.loop().getRandom())
-        .encodePayload();
+  @Override
+  public byte @Nullable [] createFirstCommand() {
+    return lossDeclarer.isRestoreUndeclared(state)
+            && lossDeclarer.selectVersion(state) >= Versions.V2
+        ? lossDeclarer.createCommand(state)
+        : null;
   }
 
   @Override
@@ -223,9 +245,14 @@ final class Shard implements StateMachine {
   public void onLeadershipGained() {
     onLeadershipLost();
     deferralMarker.onLeadershipGained();
-    if (restorePoint != null
-        && !restorePoint.isDeclared(replica.getGroupId(), state.getTimeline())) {
-      declarationIndex = replica.appendEntry(createLossCommand(getLogTimeMillis()));
+    if (lossDeclarer.isRestoreUndeclared(state)) {
+      byte[] command = createFirstCommand();
+      if (command == null) {
+        UPGRADE_WAITS.logEvent(
+            () -> "A restored shard serves only once no controller runs release 0.1");
+      } else {
+        declarationIndex = replica.appendEntry(command);
+      }
       return;
     }
     leader = ShardLeader.startTerm(context, replica, state, store, brokers, deferralMarker, config);

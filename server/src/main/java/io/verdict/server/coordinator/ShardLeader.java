@@ -13,6 +13,7 @@ record ShardLeader(
     EpochEvictor evictor,
     ProducerDirectory directory,
     CurrentTransactionFinder currentTransactions,
+    LossAcknowledger losses,
     DecisionReader decisions) {
 
   static ShardLeader startTerm(
@@ -50,6 +51,7 @@ record ShardLeader(
         evictor,
         new ProducerDirectory(state, store, log, transactions, config.maxPendingRequests()),
         new CurrentTransactionFinder(state, store, log, transactions, config.maxPendingRequests()),
+        new LossAcknowledger(state, log, config.maxPendingRequests()),
         new DecisionReader(state, store, log));
   }
 

@@ -34,6 +34,7 @@ final class ShardState {
   private final Long2ObjectHashMap<ProducerEpoch> openEpochs = new Long2ObjectHashMap<>();
   private final EpochOutbox outbox;
   private final Timeline timeline;
+  private final WithheldOutcomes withheldOutcomes;
   private final TransactionRegistry registry;
   private final KeyRateMeter keyRate;
   private final long[] importedNumbers;
@@ -67,7 +68,8 @@ final class ShardState {
   record ImageV2(Image image, Timeline.Image timeline) {}
 
   /** A snapshot of a log that holds records of cluster version 3. */
-  record ImageV3(ImageV2 base, TransactionRegistry.Image registry) {}
+  record ImageV3(
+      ImageV2 base, TransactionRegistry.Image registry, WithheldOutcomes.Image withheldOutcomes) {}
 
   /** Restores {@code snapshot}, which is empty for the initial state. */
   ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
@@ -77,7 +79,11 @@ final class ShardState {
     ImageV3 imageV3 =
         snapshot.length > 0 && CODEC_V3.canDecode(snapshot)
             ? CODEC_V3.decode(snapshot)
-            : new ImageV3(decodeSnapshot(snapshot), TransactionRegistry.Image.EMPTY);
+            : new ImageV3(
+                decodeSnapshot(snapshot),
+                TransactionRegistry.Image.EMPTY,
+                WithheldOutcomes.Image.EMPTY);
+    withheldOutcomes = new WithheldOutcomes(imageV3.withheldOutcomes());
     registry = new TransactionRegistry(imageV3.registry());
     ImageV2 decoded = imageV3.base();
     Image image = decoded.image();
@@ -136,8 +142,9 @@ final class ShardState {
             outbox.createImage(),
             epochs);
     ImageV2 imageV2 = new ImageV2(image, timeline.createImage());
-    if (!registry.isEmpty()) {
-      return CODEC_V3.encode(new ImageV3(imageV2, registry.createImage()));
+    if (!registry.isEmpty() || !withheldOutcomes.isEmpty()) {
+      return CODEC_V3.encode(
+          new ImageV3(imageV2, registry.createImage(), withheldOutcomes.createImage()));
     }
     return timeline.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -206,6 +213,10 @@ final class ShardState {
     } else if (record instanceof StateRecord.DeclareLoss loss) {
       timeline.addLoss(index, loss, previousLogTimeMillis, getLogTimeMillis());
       applyRecovery();
+    } else if (record instanceof StateRecord.WithholdOutcomes withhold) {
+      withheldOutcomes.addRecord(withhold);
+    } else if (record instanceof StateRecord.AcknowledgeLoss) {
+      withheldOutcomes.acknowledgeLoss();
     } else if (record instanceof StateRecord.SetWallClock clock) {
       timeline.setWallClock(clock.wallClockMillis());
     } else {
@@ -335,6 +346,17 @@ final class ShardState {
 
   Timeline getTimeline() {
     return timeline;
+  }
+
+  WithheldOutcomes getWithheldOutcomes() {
+    return withheldOutcomes;
+  }
+
+  /**
+   * Returns whether lost entries may have decided otherwise, so that only partitions learn this.
+   */
+  boolean isOutcomeLost(TransactionId id, Decision decision) {
+    return timeline.isPresumedByLoss(decision) || withheldOutcomes.containsDecision(id, decision);
   }
 
   double getKeysPerDay() {

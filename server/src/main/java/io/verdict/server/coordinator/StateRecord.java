@@ -6,6 +6,7 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,21 @@ public sealed interface StateRecord {
   /** Dates the log, so that a later loss can name its start. It needs cluster version 2. */
   @Tag(21)
   record SetWallClock(long wallClockMillis) implements StateRecord {}
+
+  /**
+   * Follows {@link DeclareLoss} in its entry, from cluster version 3. Clients get no outcome from
+   * the entries in this range, which may be empty, and the loss needs an {@link AcknowledgeLoss}.
+   *
+   * @param commits the commits in that range, whose log indexes are not stored permanently
+   */
+  @Tag(40)
+  record WithholdOutcomes(
+      long firstIndex, long lastIndex, List<WithheldOutcomes.SequenceRun> commits)
+      implements StateRecord {}
+
+  /** Admits unstored keys without a creation time again, after every earlier loss. */
+  @Tag(41)
+  record AcknowledgeLoss() implements StateRecord {}
 
   /**
    * Replaces {@link OpenEpoch} for a transactional id in cluster version 3. The id's epochs are

@@ -31,7 +31,7 @@ final class Timeline {
   /**
    * A declared loss.
    *
-   * @param logIndex the entry that declared it, which holds no other record
+   * @param logIndex the entry that declared it, which holds no decision
    * @param gapStartMillis the log time of the last entry that survived
    */
   record Loss(
@@ -49,9 +49,9 @@ final class Timeline {
 
   /** Returns the entry that declares a loss after the log time {@code lastLogTimeMillis}. */
   static StateLogEntry createLossEntry(
-      long lastLogTimeMillis, StateRecord.DeclareLoss record, RandomGenerator random) {
+      long lastLogTimeMillis, List<StateRecord> records, RandomGenerator random) {
     long gapMillis = random.nextLong(MIN_GAP_MILLIS, MAX_GAP_MILLIS);
-    return new StateLogEntry(lastLogTimeMillis + gapMillis, 0, 0, List.of(record));
+    return new StateLogEntry(lastLogTimeMillis + gapMillis, 0, 0, records);
   }
 
   Image createImage() {

@@ -157,7 +157,10 @@ final class TransactionDecider {
 
   private void decideCommit(
       PendingDecision pending, TransactionRequest.Commit request, @Nullable KeyRecord keyRecord) {
-    ErrorCode ageError = keys.getAgeError(keyRecord, request.keyAge());
+    ErrorCode ageError =
+        request.idempotencyKey() == null
+            ? ErrorCode.NONE
+            : keys.getAgeError(keyRecord, request.keyAge());
     if (ageError != ErrorCode.NONE) {
       // A producer that misses this error sees the abort, and its next attempt gets the error.
       responder.sendUndecided(request, ageError);

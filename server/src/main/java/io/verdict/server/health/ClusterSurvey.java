@@ -1,5 +1,6 @@
 package io.verdict.server.health;
 
+import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
 import io.verdict.protocol.log.GroupIds;
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes one for each controller and registered broker, by id
  * @param blockers the transactions that have held back readers longest, oldest first
+ * @param loss empty unless every shard answered
  */
-public record ClusterSurvey(ClusterStatus cluster, List<Node> nodes, List<Blocker> blockers) {
+public record ClusterSurvey(
+    ClusterStatus cluster, List<Node> nodes, List<Blocker> blockers, ClusterLoss loss) {
 
   /**
    * One node's answers.

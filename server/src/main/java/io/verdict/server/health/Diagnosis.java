@@ -1,5 +1,6 @@
 package io.verdict.server.health;
 
+import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
@@ -37,6 +38,7 @@ public final class Diagnosis {
     checkControllerLists();
     checkPartitions();
     checkVersion();
+    checkLoss();
     survey.nodes().forEach(this::checkNode);
     cluster.impairments().forEach(this::reportImpairment);
     cluster.controllers().forEach(controller -> checkImpairment(controller.nodeId()));
@@ -137,6 +139,13 @@ public final class Diagnosis {
               null,
               "%d partitions have several replicas on one rack. Run verdict broker rebalance."
                   .formatted(rackSharingCount)));
+    }
+  }
+
+  private void checkLoss() {
+    ClusterLoss loss = survey.loss();
+    if (loss.needsAcknowledgement()) {
+      problems.add(new Problem(Kind.UNACKNOWLEDGED_LOSS, null, loss.describeLoss()));
     }
   }
 

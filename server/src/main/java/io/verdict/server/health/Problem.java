@@ -36,6 +36,8 @@ public record Problem(
     READERS_BLOCKED(Status.HEALTHY),
     /** Any one node may still be stopped. */
     RACK_SHARED(Status.HEALTHY),
+    /** Only the operator can end it, and it forbids no maintenance. */
+    UNACKNOWLEDGED_LOSS(Status.HEALTHY),
     /** A rolling upgrade waits for health after each node. */
     OLD_CLUSTER_VERSION(Status.HEALTHY);
 

@@ -2,6 +2,7 @@ package io.verdict.server.health;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.client.OpenTransaction;
 import io.verdict.client.ToolRequests;
@@ -61,7 +62,24 @@ public record SurveyCollector(VerdictAdmin admin, Duration responseTimeout) {
         .thenCompose(
             nodes ->
                 describeBlockers(nodes)
-                    .thenApply(blockers -> new ClusterSurvey(cluster, nodes, blockers)));
+                    .thenCompose(
+                        blockers ->
+                            addLoss(
+                                new ClusterSurvey(cluster, nodes, blockers, ClusterLoss.NONE))));
+  }
+
+  private CompletableFuture<ClusterSurvey> addLoss(ClusterSurvey survey) {
+    if (!survey.cluster().hasQuorum() || survey.countLeaderlessElectedGroups() > 0) {
+      return completedFuture(survey);
+    }
+    return limitWait(new ToolRequests(admin).getLossAsync())
+        .thenApply(
+            loss ->
+                new ClusterSurvey(
+                    survey.cluster(),
+                    survey.nodes(),
+                    survey.blockers(),
+                    loss.orElse(ClusterLoss.NONE)));
   }
 
   private CompletableFuture<Node> queryNode(ClusterStatus cluster, int nodeId) {

@@ -109,6 +109,12 @@ public final class DataDirectory {
     StopMarker.FILE.writeRecord(disk, new StopMarker(incarnationId));
   }
 
+  /** Returns whether this directory is a copy from before one of its own runs. */
+  boolean hasLostRun(long otherIncarnationId) {
+    return incarnationKey.hasSigned(otherIncarnationId)
+        && !containsPosition(new Evidence(otherIncarnationId, 0));
+  }
+
   boolean containsPosition(Evidence evidence) {
     return identity.containsPosition(evidence);
   }

@@ -2,6 +2,7 @@ package io.verdict.server.identity;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.ControllerMessage.ProtocolError;
+import io.verdict.protocol.message.LossMessage.RetireDirectories;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.PositionChallenge;
@@ -14,6 +15,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
 import io.verdict.runtime.Worker;
 import io.verdict.server.raft.PositionWitness;
 import io.verdict.server.runtime.LoopContext;
@@ -51,6 +53,7 @@ public final class Witness implements PositionWitness {
   private final Map<Connection, List<Message>> heldMessages = new LinkedHashMap<>();
 
   private List<BrokerMetadata> previousBrokers = List.of();
+  private Map<Long, Long> reportedRetirements = Map.of();
   private volatile boolean saving;
 
   /** Starts on the calling loop; {@code worker} is the one that writes the identity file. */
@@ -70,6 +73,10 @@ public final class Witness implements PositionWitness {
     dispatcher.register(PositionReport.class, this::handleReport);
     dispatcher.register(PositionChallenge.class, this::handleChallenge);
     dispatcher.register(PositionConfirmation.class, this::handleConfirmation);
+    dispatcher.register(
+        RetireDirectories.class,
+        (connection, message) ->
+            message.incarnationIdsByDirectoryId().forEach(store::retireDirectory));
     dispatcher.addOpenListener(this::addConnection);
     dispatcher.addCloseListener(
         (connection, reason) -> {
@@ -80,6 +87,7 @@ public final class Witness implements PositionWitness {
       dispatcher.setNodeGuard(this::admitMessage);
     }
     context.loop().scheduleRepeating(INTERVAL_NANOS, this::reportPosition);
+    context.loop().scheduleRepeating(INTERVAL_NANOS, this::reportRetirements);
     if (context.loopIndex() == 0) {
       context.loop().scheduleRepeating(INTERVAL_NANOS, this::saveStore);
       context
@@ -112,6 +120,29 @@ public final class Witness implements PositionWitness {
     }
   }
 
+  /**
+   * Makes every node treat a directory as an old copy. The directories that a recovery has replaced
+   * would otherwise form their former majority if they returned.
+   */
+  public void retireDirectory(long directoryId) {
+    store.retireDirectory(directoryId, 0);
+    reportRetirements();
+  }
+
+  private void reportRetirements() {
+    Map<Long, Long> retirements = store.getRetiredDirectories();
+    if (!retirements.equals(reportedRetirements)) {
+      reportedRetirements = retirements;
+      reportedPositions.keySet().forEach(this::sendRetirements);
+    }
+  }
+
+  private void sendRetirements(Connection connection) {
+    if (!reportedRetirements.isEmpty() && connection.supportsVersion(Versions.V3)) {
+      connection.send(new RetireDirectories(reportedRetirements));
+    }
+  }
+
   private void addConnection(Connection connection) {
     NodeIdentity node = connection.getPeer().node();
     if (node != null) {
@@ -124,6 +155,7 @@ public final class Witness implements PositionWitness {
           heldMessages.put(connection, new ArrayList<>());
         }
       }
+      sendRetirements(connection);
     }
   }
 

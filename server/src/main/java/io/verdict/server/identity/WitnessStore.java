@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class WitnessStore {
   static final RecordFile<Contents> FILE = new RecordFile<>("witnesses", Codec.of(Contents.class));
 
+  /** No ended run contains this position, so its directory always counts as an old copy. */
+  private static final long RETIRED_POSITION = Long.MAX_VALUE;
+
   private final Disk disk;
   private final Map<Long, Evidence> evidenceByDirectoryId = new TreeMap<>();
   private final Map<Integer, Address> addressByNodeId = new TreeMap<>();
@@ -76,6 +79,26 @@ public final class WitnessStore {
           node.directoryId(), new Evidence(node.incarnationId(), confirmedEvidence.position()));
       dirty = true;
     }
+  }
+
+  /** Retires a directory; {@code incarnationId} is used if no run of it is known here. */
+  synchronized void retireDirectory(long directoryId, long incarnationId) {
+    Evidence known = evidenceByDirectoryId.get(directoryId);
+    Evidence retired =
+        new Evidence(known == null ? incarnationId : known.incarnationId(), RETIRED_POSITION);
+    dirty |= !retired.equals(evidenceByDirectoryId.put(directoryId, retired));
+  }
+
+  /** Returns the last known run of each retired directory, by directory id. */
+  synchronized Map<Long, Long> getRetiredDirectories() {
+    Map<Long, Long> incarnationIds = new TreeMap<>();
+    evidenceByDirectoryId.forEach(
+        (directoryId, evidence) -> {
+          if (evidence.position() == RETIRED_POSITION) {
+            incarnationIds.put(directoryId, evidence.incarnationId());
+          }
+        });
+    return incarnationIds;
   }
 
   /** Writes the file if anything changed. It blocks, and one thread at a time calls it. */

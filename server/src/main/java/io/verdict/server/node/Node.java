@@ -7,6 +7,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.routing.TunnelAcceptor;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.runtime.KeyValueStore;
@@ -20,11 +21,13 @@ import io.verdict.server.controller.LeadershipRegistry;
 import io.verdict.server.controller.PartitionReporter;
 import io.verdict.server.controller.ServiceReporter;
 import io.verdict.server.coordinator.Coordinator;
+import io.verdict.server.coordinator.LossPolicy;
 import io.verdict.server.coordinator.RestorePoint;
 import io.verdict.server.gateway.Gateway;
 import io.verdict.server.group.GroupNode;
 import io.verdict.server.identity.DataDirectory;
 import io.verdict.server.identity.RestoreMarker;
+import io.verdict.server.identity.RollbackReporter;
 import io.verdict.server.identity.StartupCheck;
 import io.verdict.server.identity.Witness;
 import io.verdict.server.identity.WitnessStore;
@@ -209,6 +212,17 @@ public final class Node {
     dispatcher.addCloseListener((connection, reason) -> acceptor.handleClose(connection));
   }
 
+  private LossPolicy createLossPolicy() {
+    int maxVersion = components.controller().maxClusterVersion();
+    RestoreMarker marker = directory.getRestoreMarker();
+    // Version 1 cannot record a restore, and would report lost commits as aborted.
+    return marker == null
+        ? new LossPolicy(null, maxVersion)
+        : new LossPolicy(
+            new RestorePoint(marker.backupWallClockMillis(), marker.lastTerms()),
+            Math.max(maxVersion, Versions.V2));
+  }
+
   private NodeLoop createComponents(int loopIndex, Founding founding) {
     EventLoop loop = loops.get(loopIndex);
     NodeIdentity identity = directory.getNodeIdentity();
@@ -240,20 +254,31 @@ public final class Node {
     new NodeRequests(context, loopQueries, environment.cpuNanos()).registerHandlers();
     Witness witness =
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
+    new RollbackReporter(context, directory, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
     new HealthRequests(loopQueries, logStore).registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
 
+    raft.setLostDirectoryListener(witness::retireDirectory);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
     Controller controller = null;
     Coordinator coordinator = null;
     if (config.roles().contains(Role.CONTROLLER)) {
+      LossPolicy lossPolicy = createLossPolicy();
       if (loopIndex == 0) {
         controller =
             new Controller(
-                context, raft, founding.controllers(), leaderships, components.controller());
+                context,
+                raft,
+                founding.controllers(),
+                leaderships,
+                components
+                    .controller()
+                    .withSettings(
+                        lossPolicy.maxClusterVersion(),
+                        components.controller().minBalancedWriteRate()));
       }
-      RestoreMarker marker = directory.getRestoreMarker();
+
       coordinator =
           new Coordinator(
               context,
@@ -263,9 +288,7 @@ public final class Node {
               this::createStoreWorker,
               environment.stores(),
               leaderships.createListener(loop),
-              marker == null
-                  ? null
-                  : new RestorePoint(marker.backupWallClockMillis(), marker.lastTerms()),
+              lossPolicy,
               components.coordinator());
     }
     Broker broker = null;

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -65,6 +66,7 @@ public final class RaftHost implements ReplicaHost {
   private final Runnable flushTask = this::flushReplicas;
   private LongSupplier otherLoopStallSource = () -> 0;
   private IntPredicate targetAgreement = nodeId -> true;
+  private LongConsumer lostDirectoryListener = directoryId -> {};
   private @Nullable LossMeter lossMeter;
   private boolean flushScheduled;
   private boolean extraPollScheduled;
@@ -194,6 +196,11 @@ public final class RaftHost implements ReplicaHost {
     return targetAgreement.test(voter.nodeId());
   }
 
+  /** Sets the receiver of each directory id that a recovery removes from a group. */
+  public void setLostDirectoryListener(LongConsumer listener) {
+    lostDirectoryListener = listener;
+  }
+
   /** Starts to measure at the first call, so that loops without elected groups do not. */
   int getLossPerMille() {
     if (lossMeter == null) {
@@ -288,6 +295,10 @@ public final class RaftHost implements ReplicaHost {
           groups.add(
               new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
           if (apply) {
+            membership.voters().stream()
+                .filter(isLost)
+                .mapToLong(Member::directoryId)
+                .forEach(lostDirectoryListener);
             replica.removeLostVoters(isLost);
           }
           break;

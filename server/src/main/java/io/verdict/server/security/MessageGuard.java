@@ -75,6 +75,7 @@ import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.GetGroupStates;
 import io.verdict.protocol.message.HealthMessage.GetNodeHealth;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
+import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.GetNodeStatus;
 import io.verdict.protocol.message.NodeMessage.ListReplicas;
@@ -128,6 +129,8 @@ public final class MessageGuard {
     allowAuthenticated(RefreshProducer.class);
     // The tunnel's target authorizes each message in it.
     allowAuthenticated(OpenTunnel.class, TunnelData.class, CloseTunnel.class);
+    // Only a run that this node has signed has any effect.
+    allowAuthenticated(LossMessage.ConfirmRuns.class);
     addTransactionRules();
     addKeyRules();
     addAuditRules();
@@ -234,6 +237,14 @@ public final class MessageGuard {
           (principal, request) -> authorizeOnCluster(principal, INJECT_FAULTS),
           (request, error) -> new FaultStatus(0, 0, List.of(), error.name()));
     }
+    addRule(
+        LossMessage.GetLoss.class,
+        (principal, request) -> authorizeOnCluster(principal, DESCRIBE),
+        (request, error) -> new LossMessage.LossStatus(request.requestId(), error, null));
+    addRule(
+        LossMessage.AcknowledgeLoss.class,
+        (principal, request) -> authorizeOnCluster(principal, ALTER),
+        (request, error) -> new LossMessage.LossStatus(request.requestId(), error, null));
     addRule(
         RecoverGroups.class,
         (principal, recover) -> authorizeOnCluster(principal, ALTER),

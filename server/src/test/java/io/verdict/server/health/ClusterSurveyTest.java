@@ -2,6 +2,7 @@ package io.verdict.server.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.ClusterLoss;
 import io.verdict.client.ClusterStatus;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.HealthMessage.GroupStates;
@@ -71,7 +72,8 @@ class ClusterSurveyTest {
             List.of(),
             Versions.V2),
         List.of(nodes),
-        List.of());
+        List.of(),
+        ClusterLoss.NONE);
   }
 
   /** Node 1 is the controller. */

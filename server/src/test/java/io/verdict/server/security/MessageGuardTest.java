@@ -37,6 +37,8 @@ class MessageGuardTest {
             "WriteLocation",
             "KeyStatus",
             "LogTime",
+            "LossStatus",
+            "RunsConfirmed",
             "LoggedMetadata",
             "MarkerPage",
             "MetadataUpdate",

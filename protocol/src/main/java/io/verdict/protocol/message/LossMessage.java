@@ -1,0 +1,56 @@
+package io.verdict.protocol.message;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.codec.Tag;
+import io.verdict.protocol.transaction.LostInterval;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Messages about restores, recoveries and rollbacks, from wire version 3. */
+public sealed interface LossMessage extends Message {
+  /** Asks a shard's leader for its last loss. */
+  @Tag(1)
+  record GetLoss(long requestId, int shard) implements LossMessage {}
+
+  /** Acknowledges a shard's last loss, if that is {@code lossId}. */
+  @Tag(2)
+  record AcknowledgeLoss(long requestId, int shard, long lossId) implements LossMessage {}
+
+  /** Answers both requests; {@code loss} is null if the shard has declared none. */
+  @Tag(3)
+  record LossStatus(long requestId, ErrorCode error, @Nullable ShardLoss loss)
+      implements LossMessage {}
+
+  /**
+   * A client's first message to a node. If the node's directory has lost one of these runs, it
+   * closes the connection, until every shard has declared a loss.
+   */
+  @Tag(4)
+  record ConfirmRuns(List<ObservedRun> runs) implements LossMessage {
+    public static final int MAX_RUN_COUNT = 2;
+  }
+
+  /** Answers {@link ConfirmRuns} with the controllers' runs, and is repeated when they change. */
+  @Tag(5)
+  record RunsConfirmed(Map<Long, Long> incarnationIdsByDirectoryId) implements LossMessage {}
+
+  /** Tells a shard's leader that the sender's directory has lost a run that a client observed. */
+  @Tag(6)
+  record ReportRollback(int shard, ObservedRun run) implements LossMessage, NodeOnly {}
+
+  /** Answers {@link ReportRollback} once the shard has no undeclared loss. */
+  @Tag(7)
+  record RollbackHandled(int shard, long incarnationId) implements LossMessage, NodeOnly {}
+
+  /** Names the directories that a recovery has replaced, each with its last known run. */
+  @Tag(8)
+  record RetireDirectories(Map<Long, Long> incarnationIdsByDirectoryId)
+      implements LossMessage, NodeOnly {}
+
+  /** A declared loss of one shard. */
+  record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}
+
+  /** A run of a node, of which a client learned {@code ageMillis} ago. */
+  record ObservedRun(long incarnationId, long ageMillis) {}
+}

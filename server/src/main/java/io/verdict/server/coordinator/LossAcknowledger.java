@@ -1,0 +1,45 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.LossMessage.LossStatus;
+import io.verdict.protocol.message.LossMessage.ShardLoss;
+import io.verdict.protocol.net.Connection;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Reports a shard's last loss, and logs the operator's acknowledgement, on its leader. */
+record LossAcknowledger(ShardState state, LeaderLog log, int maxPendingRequests) {
+  /** Answers with the last loss, after acknowledging it if its id is {@code acknowledgedLossId}. */
+  void handleRequest(Connection connection, long requestId, OptionalLong acknowledgedLossId) {
+    ErrorCode error =
+        log.getWaitingTaskCount() < maxPendingRequests
+            ? log.getResolutionError()
+            : ErrorCode.OVERLOADED;
+    if (error != ErrorCode.NONE) {
+      connection.send(new LossStatus(requestId, error, null));
+      return;
+    }
+    log.confirmLeadership(
+        () -> {
+          // A declaration ends the use of this log, so no later loss can precede the record.
+          ShardLoss loss = getLastLoss();
+          if (loss != null
+              && loss.needsAcknowledgement()
+              && acknowledgedLossId.equals(OptionalLong.of(loss.lossId()))) {
+            log.appendRecord(new StateRecord.AcknowledgeLoss());
+          }
+          log.runAfterCommit(
+              () -> connection.send(new LossStatus(requestId, ErrorCode.NONE, getLastLoss())));
+        });
+  }
+
+  private @Nullable ShardLoss getLastLoss() {
+    Timeline.Loss loss = state.getTimeline().getLastLoss();
+    return loss == null
+        ? null
+        : new ShardLoss(
+            loss.gapEndMillis(),
+            loss.interval(),
+            state.getWithheldOutcomes().needsAcknowledgement());
+  }
+}

@@ -1,0 +1,79 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Creates the entries with which a shard's leader declares that entries may be lost. */
+record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
+  /** Returns whether this node was restored from a backup, and its log does not say so yet. */
+  boolean isRestoreUndeclared(ShardState state) {
+    RestorePoint point = policy.restorePoint();
+    if (point == null) {
+      return false;
+    }
+    int groupId = replica.getGroupId();
+    Timeline.Loss last = state.getTimeline().getLastLoss();
+    return (last == null || !point.isDeclaredBy(groupId, last.term(), last.interval().endMillis()))
+        && UnappliedTail.readTail(replica, state)
+            .findRecords(StateRecord.DeclareLoss.class)
+            .noneMatch(loss -> point.isDeclaredBy(groupId, loss.term(), loss.wallClockMillis()));
+  }
+
+  /** Returns the first entry of a term, which commits entries that may have been overwritten. */
+  byte[] createCommand(ShardState state) {
+    return createCommand(state, UnappliedTail.readTail(replica, state).createWithholding());
+  }
+
+  byte[] createCommand(ShardState state, StateRecord.WithholdOutcomes withholding) {
+    long logTimeMillis = UnappliedTail.readTail(replica, state).logTimeMillis();
+    int version = selectVersion(state);
+    if (version < Versions.V2) {
+      return new StateLogEntry(logTimeMillis, 0, 0, List.of(new StateRecord.RecoverShard()))
+          .encodePayload();
+    }
+    RestorePoint point = policy.restorePoint();
+    long wallClockMillis =
+        Math.max(
+            context.loop().getWallClockMillis(), point == null ? 0 : point.backupWallClockMillis());
+    List<StateRecord> records = new ArrayList<>();
+    records.add(new StateRecord.DeclareLoss(replica.getTerm(), wallClockMillis));
+    if (version >= Versions.V3) {
+      records.add(withholding);
+    }
+    return Timeline.createLossEntry(logTimeMillis, records, context.loop().getRandom())
+        .encodePayload();
+  }
+
+  /**
+   * Returns the version of the declaration. A rise of the cluster version may be among the lost
+   * entries, so only the operator's limit or a running node of an older release lowers it.
+   */
+  int selectVersion(ShardState state) {
+    ClusterMetadata metadata = context.cluster().getMetadata();
+    int version = policy.maxClusterVersion();
+    for (ClusterDescription.Controller controller :
+        Objects.requireNonNull(context.cluster().getDescription()).controllers()) {
+      version = Math.min(version, getWireVersion(controller.nodeId(), replica.getGroupId()));
+    }
+    if (!state.getWithheldOutcomes().isEmpty()) {
+      version = Math.max(version, Versions.V3);
+    } else if (!state.getTimeline().isEmpty()) {
+      version = Math.max(version, Versions.V2);
+    }
+    return Math.max(version, metadata.getClusterVersion());
+  }
+
+  private int getWireVersion(int nodeId, int groupId) {
+    Connection connection = context.cluster().getConnection(nodeId, groupId);
+    return connection != null && connection.isOpen()
+        ? connection.getPeer().wireVersion()
+        : Versions.LATEST;
+  }
+}

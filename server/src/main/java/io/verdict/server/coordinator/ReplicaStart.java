@@ -1,0 +1,32 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.message.LossMessage.ObservedRun;
+import io.verdict.protocol.net.Clock;
+import io.verdict.server.coordinator.StateRecord.WithholdOutcomes;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * When this process opened a replica, and the entries that it did not know to be committed. A
+ * client may later prove that this start followed a rollback of all nodes.
+ */
+record ReplicaStart(Clock clock, long monotonicNanos, WithholdOutcomes tail) {
+  /** Returns whether the rollback that lost {@code run} may have affected this shard unnoticed. */
+  boolean isRollbackUndeclared(ObservedRun run, Timeline timeline) {
+    if (TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - monotonicNanos)
+        > run.ageMillis()) {
+      return false;
+    }
+    // The date recognizes a declaration from before a restart of this process.
+    Timeline.Loss loss = timeline.getLastLoss();
+    return loss == null
+        || (loss.logIndex() <= tail.lastIndex()
+            && loss.interval().endMillis() < clock.getWallClockMillis() - run.ageMillis());
+  }
+
+  /** Covers the outcomes that were decided or committed without knowledge of the lost entries. */
+  WithholdOutcomes createWithholding(long lastIndex) {
+    // A replica that started empty cannot tell where the rollback was.
+    long firstIndex = tail.lastIndex() == 0 ? lastIndex + 1 : tail.firstIndex();
+    return new WithholdOutcomes(firstIndex, lastIndex, tail.commits());
+  }
+}

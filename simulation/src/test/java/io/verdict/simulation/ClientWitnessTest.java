@@ -1,0 +1,105 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.ClusterLoss;
+import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
+import io.verdict.client.Unknown;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.LossMessage;
+import io.verdict.protocol.transaction.Handle;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Every node returns to a plain copy, which only a client can notice. */
+class ClientWitnessTest {
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final OutcomeClients clients = new OutcomeClients(scenario);
+
+  @BeforeEach
+  void createTopic() {
+    clients.createTopic();
+  }
+
+  @Test
+  void runningClientGetsNoContradictingAnswer() {
+    var producer = clients.openProducer(null);
+    ClusterCopy copies = ClusterCopy.copyNodes(scenario);
+    startNodes();
+    Handle handle = clients.commitNewKey(producer, "order");
+
+    copies.replaceDisks(cluster.nodes);
+    var outcome = clients.admin.resolveOutcomeAsync(handle);
+    startNodes();
+
+    clients.assertError(outcome, ErrorCode.OUTCOME_LOST);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(clients.commitKey(producer, "order", null)).isInstanceOf(Unknown.class);
+    }
+    assertThat(clients.commitKey(producer, "new", clients.getNow())).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void openTransactionDoesNotCommitWithoutItsRecords() {
+    var producer = clients.openProducer(null);
+    clients.waitFor(clients.admin.closeAsync());
+    ClusterCopy copies = ClusterCopy.copyNodes(scenario);
+    isolateOtherClients();
+    startNodes();
+    Transaction transaction = clients.flushTransaction(producer);
+
+    copies.replaceDisks(cluster.nodes);
+    var outcome = producer.commitTransactionAsync(transaction);
+    startNodes();
+
+    assertThat(clients.waitFor(outcome)).isNotInstanceOf(Committed.class);
+  }
+
+  @Test
+  void restartDeclaresNoLoss() {
+    var producer = clients.openProducer(null);
+    for (int round = 0; round < 3; round++) {
+      cluster.nodes.forEach(SimulatedNode::losePower);
+      startNodes();
+      clients.commitNewKey(producer, "order-" + round);
+    }
+    assertThat(clients.getLoss()).isEqualTo(ClusterLoss.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("known-plain-rollback: without a witness, a rollback is identical to a restart")
+  void lostCommitIsNotAbortedWithoutAWitness() {
+    var producer = clients.openProducer(null);
+    ClusterCopy copies = ClusterCopy.copyNodes(scenario);
+    isolateOtherClients();
+    startNodes();
+    Handle handle = clients.commitNewKey(producer, "order");
+    clients.killProcess();
+
+    copies.replaceDisks(cluster.nodes);
+    startNodes();
+
+    var outcome = new OutcomeClients(scenario).admin.resolveOutcomeAsync(handle);
+    scenario.waitUntil(Duration.ofSeconds(30), outcome::isDone);
+    assertThat(outcome.isCompletedExceptionally() || outcome.join() instanceof Committed).isTrue();
+  }
+
+  /** The scenario's own clients would be witnesses too. */
+  private void isolateOtherClients() {
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof LossMessage.ConfirmRuns && !source.equals("application")
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+  }
+
+  private void startNodes() {
+    cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+}

@@ -1,0 +1,104 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.ClusterLoss;
+import io.verdict.client.Committed;
+import io.verdict.client.Unknown;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.KeyState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When and in which version a loss is declared, and what it refuses until it is acknowledged. */
+class LossDeclarationTest {
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final OutcomeClients clients = new OutcomeClients(scenario);
+
+  @BeforeEach
+  void createTopic() {
+    clients.createTopic();
+  }
+
+  @Test
+  void keyWithoutACreationTimeNeedsTheAcknowledgementOfTheLatestLoss() throws IOException {
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    restoreNodes(backup);
+    ClusterLoss earlierLoss = clients.getLoss();
+    restoreNodes(backup);
+    clients.acknowledgeLoss(earlierLoss);
+    restartFromSnapshots();
+
+    var producer = clients.openProducer(null);
+    Unknown refusal = (Unknown) clients.commitKey(producer, "order", null);
+    assertThat(refusal.reason()).isEqualTo(Unknown.Reason.OUTCOME_LOST);
+    assertThat(refusal.detail()).contains("verdict loss acknowledge");
+    clients.assertError(
+        clients.admin.resolveOutcomeAsync(refusal.handle()), ErrorCode.OUTCOME_LOST);
+    clients.assertError(clients.admin.resolveKeyAsync("order"), ErrorCode.OUTCOME_LOST);
+    assertThat(clients.waitFor(clients.admin.lookupKeyAsync("order")).state())
+        .isEqualTo(KeyState.NOT_FOUND);
+    assertThat(clients.commitKey(producer, "dated", clients.getNow()))
+        .isInstanceOf(Committed.class);
+    assertThat(((Committed) clients.commitKey(producer, "dated", null)).duplicate()).isTrue();
+
+    clients.acknowledgeLoss(clients.getLoss());
+    restartFromSnapshots();
+    clients.commitNewKey(producer, "order");
+  }
+
+  @Test
+  void latestTransactionIsLostUntilItsIdOpensAgain() throws IOException {
+    clients.commitNewKey(clients.openProducer("checkout"), "kept");
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+
+    for (String transactionalId : List.of("checkout", "absent")) {
+      clients.assertError(
+          clients.admin.findLatestTransactionAsync(transactionalId), ErrorCode.OUTCOME_LOST);
+    }
+    clients.openProducer("checkout");
+    assertThat(clients.waitFor(clients.admin.findLatestTransactionAsync("checkout"))).isEmpty();
+  }
+
+  @Test
+  void wrongClockDuringTheBackupCausesNoSecondLoss() throws IOException {
+    SimulatedNode fastNode = cluster.controllers.get(0);
+    ClusterCopy.createBackup(
+            scenario,
+            cluster.nodes,
+            node -> clients.getNow().plusSeconds(node.equals(fastNode) ? 3_600 : 0))
+        .replaceDisks(cluster.nodes);
+    cluster.nodes.stream().skip(1).forEach(SimulatedNode::startProcess);
+    ClusterLoss loss = clients.getLoss();
+
+    startNodes();
+    for (SimulatedNode node : cluster.controllers.subList(1, 3)) {
+      node.killProcess();
+      scenario.runFor(Duration.ofSeconds(3));
+      startNodes();
+    }
+    scenario.runFor(Duration.ofSeconds(40));
+
+    assertThat(clients.getLoss()).isEqualTo(loss);
+  }
+
+  private void restoreNodes(ClusterCopy backup) {
+    backup.replaceDisks(cluster.nodes);
+    startNodes();
+  }
+
+  private void restartFromSnapshots() {
+    scenario.runFor(Duration.ofSeconds(40));
+    cluster.nodes.forEach(SimulatedNode::losePower);
+    startNodes();
+  }
+
+  private void startNodes() {
+    cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+}

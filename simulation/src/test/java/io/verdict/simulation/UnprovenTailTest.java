@@ -1,0 +1,128 @@
+package io.verdict.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Aborted;
+import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.AuditMessage;
+import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.TransactionHandle;
+import io.verdict.testkit.simulator.SimulatedNetwork;
+import io.verdict.testkit.simulator.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One controller holds a commit that the others have overwritten, and then leads after a loss. */
+class UnprovenTailTest {
+  private static final String KEY = "cancelled";
+
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+  private final SimulatedCluster cluster = scenario.cluster;
+  private final OutcomeClients clients = new OutcomeClients(scenario);
+  private int groupId;
+  private SimulatedNode tailHolder;
+  private List<SimulatedNode> otherControllers;
+  private TransactionHandle kept;
+  private TransactionHandle cancelled;
+
+  @BeforeEach
+  void appendCommitOnOneController() {
+    clients.createTopic();
+    SimulatedProcess process = scenario.context.simulator.startProcess("producer", 1);
+    var producer =
+        clients.waitFor(
+            VerdictProducer.openAsync(
+                cluster.createClientConfig(),
+                new StringSerializer(),
+                new StringSerializer(),
+                process.getLoops().get(0)));
+    kept = clients.commitNewKey(producer, "kept");
+    scenario.runFor(Duration.ofSeconds(3));
+    Transaction transaction = producer.beginTransaction(KEY, null);
+    producer.sendRecord(transaction, new ProducerRecord<>("outcomes", KEY));
+    clients.waitFor(producer.flushTransactionAsync(transaction));
+    cancelled = transaction.getHandle();
+    groupId = GroupIds.getShardGroupId(cancelled.transactionId().shard());
+    tailHolder = cluster.findLeader(groupId);
+    otherControllers =
+        cluster.controllers.stream().filter(node -> !node.equals(tailHolder)).toList();
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof RaftMessage.Append append && append.groupId() == groupId
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    var commit = producer.commitTransactionAsync(transaction);
+    scenario.runFor(Duration.ofMillis(50));
+    assertThat(commit).isNotDone();
+    process.kill();
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoreChangesNoAnswer(boolean isComplete) throws IOException {
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.nodes);
+    if (!isComplete) {
+      nodes.remove(otherControllers.get(0));
+    }
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, nodes, node -> clients.getNow());
+    cancelWithoutTailHolder();
+
+    otherControllers.get(0).eraseDisk();
+    backup.replaceDisks(nodes);
+    nodes.remove(otherControllers.get(0));
+    nodes.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertAnswersAreStable();
+    if (isComplete) {
+      assertThat(clients.getLoggedState(cancelled)).isEqualTo(AuditMessage.State.ABORTED);
+    }
+  }
+
+  @Test
+  void recoveryChangesNoAnswer() {
+    cancelWithoutTailHolder();
+
+    otherControllers.forEach(SimulatedNode::eraseDisk);
+    clients.recoverGroups();
+
+    assertAnswersAreStable();
+    clients.assertWithheld(
+        clients.openProducer(null), KEY, clients.getNow(), ErrorCode.OUTCOME_LOST);
+  }
+
+  private void cancelWithoutTailHolder() {
+    otherControllers.forEach(SimulatedNode::startProcess);
+    assertThat(clients.resolveHandle(cancelled)).isInstanceOf(Aborted.class);
+    assertThat(clients.waitFor(clients.admin.resolveKeyAsync(KEY)).state())
+        .isEqualTo(KeyState.CLOSED);
+  }
+
+  /** The second round reads the loss from snapshots. */
+  private void assertAnswersAreStable() {
+    for (int round = 0; round < 2; round++) {
+      clients.assertError(clients.admin.resolveOutcomeAsync(cancelled), ErrorCode.OUTCOME_LOST);
+      clients.assertError(clients.admin.resolveKeyAsync(KEY), ErrorCode.OUTCOME_LOST);
+      assertThat(clients.resolveHandle(kept)).isInstanceOf(Committed.class);
+      scenario.runFor(Duration.ofSeconds(40));
+      cluster.nodes.forEach(SimulatedNode::killProcess);
+      cluster.startNodes();
+      scenario.runFor(Duration.ofSeconds(5));
+    }
+  }
+}
