@@ -392,15 +392,34 @@ final class AdminCalls {
       boolean resolve,
       Consumer<@Nullable Decision> onDecision) {
     TransactionId id = handle.transactionId();
+    if (!resolve && view.getMetadata().getClusterVersion() >= Versions.V3) {
+      long requestId = session.createRequestId();
+      call.sendRequest(
+          requestId,
+          getShardGroupId(id),
+          NodeIdentity.NO_NODE,
+          new CoordinatorMessage.GetNumberedStatus(requestId, id),
+          response ->
+              onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
+      return;
+    }
+    AdminSession.StatusKey key = new AdminSession.StatusKey(id, resolve);
+    boolean joinsEarlierRequest = session.hasRequest(key);
     call.sendRequest(
-        new AdminSession.StatusKey(id, resolve),
+        key,
         getShardGroupId(id),
         NodeIdentity.NO_NODE,
         resolve
             ? new CoordinatorMessage.AbortTransaction(id, new int[0], AbortReason.RESOLVED)
             : new CoordinatorMessage.GetTransactionStatus(id),
-        response ->
-            onDecision.accept(((CoordinatorMessage.TransactionStatus) response).decision()));
+        response -> {
+          Decision decision = ((CoordinatorMessage.TransactionStatus) response).decision();
+          if (decision == null && joinsEarlierRequest) {
+            requestDecision(call, handle, resolve, onDecision);
+          } else {
+            onDecision.accept(decision);
+          }
+        });
   }
 
   private int getShardGroupId(TransactionId id) {

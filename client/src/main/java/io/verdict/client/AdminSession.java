@@ -192,6 +192,10 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
     return id == null ? null : new TransactionHandle(getDescription().clusterId(), id);
   }
 
+  boolean hasRequest(StatusKey key) {
+    return requests.getRequest(key) != null;
+  }
+
   long createRequestId() {
     return nextRequestId++;
   }
@@ -212,6 +216,8 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
       if (status.decision() != null || status.error() != ErrorCode.NONE) {
         deliverResponse(new StatusKey(status.transactionId(), true), status.error(), message);
       }
+    } else if (message instanceof CoordinatorMessage.NumberedStatus numbered) {
+      deliverResponse(numbered.requestId(), numbered.status().error(), numbered.status());
     } else if (message instanceof CoordinatorMessage.TransactionOwner owner) {
       deliverResponse(owner.requestId(), owner.error(), message);
     } else if (message instanceof CoordinatorMessage.KeyStatus status) {

@@ -181,9 +181,12 @@ final class GatewayClient implements GatewayPool.Owner {
     return sendToLeader(groupId, message);
   }
 
-  /** Sends {@code message} once to each event loop that leads any of the groups. */
+  /**
+   * Sends a ping once to each event loop that leads any of the groups, also behind a backlog of
+   * writes. Its interval and the gateway's timeout bound what it adds to that backlog.
+   */
   void sendToLeaders(int[] groupIds, Message message) {
-    if (canSend()) {
+    if (pool.getActiveConnection() != null && isClusterUpgraded()) {
       sendToGateway(new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message)));
     }
   }

@@ -30,7 +30,6 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
-import io.verdict.protocol.timing.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -208,11 +207,10 @@ final class GatewayPool {
       attemptCount = 0;
       return;
     }
-    Timing timing = owner.getMetadata().getTiming();
     long delayNanos =
         attempts.isEmpty()
             ? getTiming().getGatewayAttemptDelayNanos(attemptCount, active != null)
-            : timing.getResponseNanos() << (attempts.size() - 1);
+            : getCompetingAttemptDelayNanos();
     if (loop.getActiveNanos() - lastAttemptNanos < delayNanos) {
       return;
     }
@@ -232,6 +230,15 @@ final class GatewayPool {
       standby.closeLink();
       standby = null;
     }
+  }
+
+  /** Without any gateway, the backoff starts only once every bootstrap server has an attempt. */
+  private long getCompetingAttemptDelayNanos() {
+    long responseNanos = getTiming().base().getResponseNanos();
+    int serverCount = active == null ? bootstrapAddresses.size() : 1;
+    return attempts.size() < serverCount
+        ? responseNanos / attempts.size()
+        : responseNanos << (attempts.size() - serverCount);
   }
 
   /** Returns a broker in service that is not in use, on another rack if possible, or null. */

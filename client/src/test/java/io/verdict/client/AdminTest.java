@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -90,5 +93,18 @@ class AdminTest extends SimulatedClientFixture {
 
     assertThat(pending).isCompletedExceptionally();
     assertThat(admin.listTopicsAsync()).isCompletedExceptionally();
+  }
+
+  @Test
+  void statusAfterADecisionIgnoresAnEarlierCallsResponse() {
+    awaitResult(admin.listTopicsAsync());
+    simulator.getNetwork().setDelay(Duration.ofMillis(40), Duration.ofMillis(40));
+    CompletableFuture<TransactionStatus> earlier = admin.getStatusAsync(handle);
+    waitUntil(() -> !cluster.getRequests(GetTransactionStatus.class).isEmpty());
+    cluster.decisions.put(handle.transactionId(), new Decision.Commit(1));
+
+    assertThat(awaitResult(admin.getStatusAsync(handle)).state())
+        .isEqualTo(TransactionStatus.State.COMMITTED);
+    assertThat(awaitResult(earlier).state()).isEqualTo(TransactionStatus.State.OPEN);
   }
 }

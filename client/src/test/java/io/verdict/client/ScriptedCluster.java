@@ -294,6 +294,13 @@ final class ScriptedCluster implements ConnectionHandler {
       sendStatus(connection, abort.transactionId(), error);
     } else if (message instanceof CoordinatorMessage.GetTransactionStatus status) {
       sendStatus(connection, status.transactionId(), error);
+    } else if (message instanceof CoordinatorMessage.GetNumberedStatus numbered) {
+      receiveRequest(
+          status ->
+              connection.send(
+                  new CoordinatorMessage.NumberedStatus(
+                      numbered.requestId(), (CoordinatorMessage.TransactionStatus) status)),
+          new CoordinatorMessage.GetTransactionStatus(numbered.transactionId()));
     } else if (message instanceof CoordinatorMessage.GetKeyCoverage coverage) {
       connection.send(
           new CoordinatorMessage.KeyCoverageReport(

@@ -477,4 +477,37 @@ class TransactionTest extends SimulatedClientFixture {
     assertThat(requests.stream().flatMap(request -> request.offsets().stream()).distinct().count())
         .isEqualTo(offsets.size());
   }
+
+  @Test
+  void pingsBrokersWhileItsWritesFillTheGatewayConnection() {
+    VerdictProducer<String, String> uploader = openProducer(Map.of("max.leader.connections", 0));
+    Transaction transaction = beginWithValue(uploader, "a");
+    awaitResult(uploader.flushTransactionAsync(transaction));
+    simulator.getNetwork().setSendDelay("client", Duration.ofSeconds(3));
+    for (int index = 0; index < 9; index++) {
+      uploader.sendRecord(transaction, createRecord(1 + index % 3, "x".repeat(900_000)));
+    }
+
+    runForMillis(2_500);
+    simulator.getNetwork().healLinks();
+    uploader.abortTransactionAsync(transaction);
+    runForMillis(4_000);
+
+    assertThat(cluster.getRequests(BrokerMessage.ProducerPing.class).size()).isGreaterThan(2);
+  }
+
+  @Test
+  void opensBehindManySilentBootstrapServers() {
+    List<String> servers = new ArrayList<>(List.of("server:9092"));
+    for (int index = 0; index < 60; index++) {
+      simulator.getNetwork().blockLink("client", "silent-" + index);
+      servers.add("silent-" + index + ":9092");
+    }
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(
+              openProducer(Map.of("bootstrap.servers", String.join(",", servers))).getClusterId())
+          .isEqualTo(ScriptedCluster.CLUSTER_ID);
+    }
+  }
 }

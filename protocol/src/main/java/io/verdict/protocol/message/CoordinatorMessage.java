@@ -98,6 +98,15 @@ public sealed interface CoordinatorMessage extends Message {
       TransactionId transactionId, ErrorCode error, @Nullable Decision decision, long logTimeMillis)
       implements CoordinatorMessage {}
 
+  /** A {@link GetTransactionStatus} whose answer no earlier one can replace. Cluster version 3. */
+  @Tag(110)
+  record GetNumberedStatus(long requestId, TransactionId transactionId)
+      implements CoordinatorMessage, Forwardable {}
+
+  /** Answers {@link GetNumberedStatus}. */
+  @Tag(111)
+  record NumberedStatus(long requestId, TransactionStatus status) implements CoordinatorMessage {}
+
   /**
    * Replaces the {@link TransactionStatus} of a commit, for a producer of wire version 2, if no
    * partition is known to have deferred the transaction.

@@ -20,6 +20,7 @@ import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.Forwardable;
 import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
@@ -173,6 +174,10 @@ public final class Coordinator {
             dispatcher.onMessage(brokers.openClientConnection(relay, message), message.commit()));
     dispatcher.register(
         AbortTransaction.class,
+        (connection, message) ->
+            routeForwardable(message, TransactionRequest.fromMessage(connection, message)));
+    dispatcher.register(
+        GetNumberedStatus.class,
         (connection, message) ->
             routeForwardable(message, TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(

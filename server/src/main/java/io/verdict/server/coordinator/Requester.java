@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.NumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
@@ -8,6 +9,7 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionVerification;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import org.jspecify.annotations.Nullable;
 
 /** Someone who waits for a transaction's decision. */
 sealed interface Requester {
@@ -18,16 +20,28 @@ sealed interface Requester {
   /** Reports an error, or with NONE an open transaction. */
   void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis);
 
-  /** A producer or admin client, or a node that acts for one. */
-  record Client(Connection connection) implements Requester {
+  /**
+   * A producer or admin client, or a node that acts for one.
+   *
+   * @param requestId null unless it expects a {@link NumberedStatus}
+   */
+  record Client(Connection connection, @Nullable Long requestId) implements Requester {
+    Client(Connection connection) {
+      this(connection, null);
+    }
+
     @Override
     public void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {
-      connection.send(new TransactionStatus(id, ErrorCode.NONE, decision, logTimeMillis));
+      sendStatus(new TransactionStatus(id, ErrorCode.NONE, decision, logTimeMillis));
     }
 
     @Override
     public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {
-      connection.send(new TransactionStatus(id, error, null, logTimeMillis));
+      sendStatus(new TransactionStatus(id, error, null, logTimeMillis));
+    }
+
+    private void sendStatus(TransactionStatus status) {
+      connection.send(requestId == null ? status : new NumberedStatus(requestId, status));
     }
   }
 

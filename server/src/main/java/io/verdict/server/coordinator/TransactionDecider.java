@@ -26,7 +26,11 @@ final class TransactionDecider {
   /** An epoch with more scattered undecided sequences is closed, which frees its pages. */
   static final int MAX_PARTIAL_PAGES_PER_EPOCH = 1_024;
 
+  /** Further requesters get the decision when they resend their request. */
+  private static final int MAX_LATER_REQUESTERS = 10_000;
+
   private final ShardState state;
+  private final ShardStore store;
   private final LeaderLog log;
   private final KeyManager keys;
   private final CommitQueue commitQueue;
@@ -59,13 +63,16 @@ final class TransactionDecider {
         if (laterRequesters == null) {
           laterRequesters = new LinkedHashSet<>();
         }
-        laterRequesters.add(later.requester());
+        if (laterRequesters.size() < MAX_LATER_REQUESTERS) {
+          laterRequesters.add(later.requester());
+        }
       }
     }
   }
 
   TransactionDecider(
       ShardState state,
+      ShardStore store,
       LeaderLog log,
       KeyManager keys,
       CommitQueue commitQueue,
@@ -74,6 +81,7 @@ final class TransactionDecider {
       int maxPendingAborts,
       LoopContext context) {
     this.state = state;
+    this.store = store;
     this.log = log;
     this.keys = keys;
     this.commitQueue = commitQueue;
@@ -147,7 +155,10 @@ final class TransactionDecider {
     if (log.hasUncommittedEpochChange(id.producerId())) {
       log.runAfterCommit(() -> prepareDecision(pending));
     } else if (state.getOpenEpoch(id.producerId(), id.epoch()) == null) {
-      completeDecision(pending, new Decision.Abort(AbortReason.FENCED, Decision.UNKNOWN_INDEX));
+      // The closed epoch has the log index that every later status reports.
+      store.runQuery(
+          schema -> schema.getClosedEpochDecision(id),
+          decision -> completeDecision(pending, decision.orElseThrow()));
     } else if (pending.request instanceof TransactionRequest.Abort abort) {
       appendAbort(pending, abort.reason(), null);
     } else {

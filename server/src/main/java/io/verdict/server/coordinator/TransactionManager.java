@@ -47,7 +47,15 @@ final class TransactionManager {
     inquiries = new InquiryTable(maxPendingRequests);
     decider =
         new TransactionDecider(
-            state, log, keys, commitQueue, inquiries, responder, maxPendingRequests, context);
+            state,
+            store,
+            log,
+            keys,
+            commitQueue,
+            inquiries,
+            responder,
+            maxPendingRequests,
+            context);
   }
 
   /** Returns whether the log, a request or an inquiry shows an undecided transaction. */

@@ -5,6 +5,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
@@ -156,6 +157,11 @@ sealed interface TransactionRequest {
 
   static TransactionRequest fromMessage(Connection connection, GetTransactionStatus message) {
     return new Query(new Requester.Client(connection), message.transactionId());
+  }
+
+  static TransactionRequest fromMessage(Connection connection, GetNumberedStatus message) {
+    return new Query(
+        new Requester.Client(connection, message.requestId()), message.transactionId());
   }
 
   static TransactionRequest fromMessage(Connection connection, InquireOutcome message) {

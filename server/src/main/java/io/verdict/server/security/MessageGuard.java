@@ -45,6 +45,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
@@ -118,6 +119,7 @@ public final class MessageGuard {
         ProducerPing.class,
         CloseProducer.class,
         AbortTransaction.class,
+        GetNumberedStatus.class,
         GetTransactionStatus.class);
     allowAuthenticated(
         AttachProducer.class, DetachProducer.class, ProbeGateway.class, ProbeLeader.class);

@@ -3,6 +3,9 @@ package io.verdict.server.coordinator;
 import static io.verdict.server.coordinator.Decisions.assertAborted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -11,6 +14,7 @@ import io.verdict.server.raft.LogReader;
 import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +66,22 @@ class LogIndexTest extends CoordinatorFixture {
 
     assertThat(assertAborted(fenced).reason()).isEqualTo(AbortReason.FENCED);
     assertThat(fenced.logIndex()).isStrictlyBetween(earlierIndex, laterIndex);
+  }
+
+  @Test
+  void statusThatJoinsAFencedCommitHasTheFinalIndex() {
+    TransactionId id = createId(HOME_SHARD, 0);
+
+    List<TransactionStatus> statuses =
+        exchangeMessages(
+            HOME_SHARD,
+            TransactionStatus.class,
+            new CloseProducer(producer.producerId(), producer.epoch()),
+            createCommit(id, null),
+            new GetTransactionStatus(id));
+
+    assertThat(assertAborted(statuses.get(0).decision()).reason()).isEqualTo(AbortReason.FENCED);
+    assertThat(statuses.get(0).decision()).isEqualTo(getStatus(id).decision());
   }
 
   private void decideTransactions(int count) {

@@ -43,6 +43,7 @@ class MessageGuardTest {
             "MarkerPage",
             "MetadataUpdate",
             "NodeStatus",
+            "NumberedStatus",
             "NodeHealth",
             "GroupStates",
             "TransactionalIdResult",
