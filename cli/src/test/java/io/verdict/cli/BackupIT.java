@@ -82,6 +82,12 @@ class BackupIT {
     }
     cluster.processes().startCluster();
 
+    assertThat(getField(commitKey("lost"), "reason")).isEqualTo("OUTCOME_LOST");
+    assertThat(cluster.runClientCommand("health", "--wait=60").output())
+        .contains("Healthy", "verdict loss acknowledge");
+    assertThat(cluster.runClientCommand("loss", "acknowledge", "1").exitCode())
+        .isEqualTo(ExitCode.USAGE);
+    cluster.acknowledgeLoss();
     assertThat(getField(commitKey("later"), "handle")).startsWith("txn").isNotEqualTo(lost);
     assertThat(commitWithStockProducer()).isNotEqualTo(lostStock);
     assertThat(cluster.runClientCommand("txn", "resolve", kept).exitCode()).isZero();

@@ -110,11 +110,15 @@ class OperationsIT {
       assertThat(cluster.runClientCommand("health").exitCode()).isEqualTo(ExitCode.ERROR);
 
       CommandResult recovery = cluster.runClientCommand("recover", "--accept-data-loss");
-      assertThat(recovery.output()).as(recovery.error()).contains("Recovered.");
+      assertThat(recovery.output())
+          .as(recovery.error())
+          .contains("Recovered.", "verdict loss acknowledge");
       waitUntilHealthy(cluster);
       assertThat(commitKey(cluster, "before").output()).contains("duplicate: true");
       assertThat(cluster.runClientCommand("txn", "lookup", "--key", "after").output())
           .contains("NOT_FOUND", "lost_intervals: [20");
+      assertThat(commitKey(cluster, "after").output()).contains("OUTCOME_LOST");
+      cluster.acknowledgeLoss();
       assertThat(commitKey(cluster, "after").output()).contains("duplicate: false");
       assertThat(
               cluster

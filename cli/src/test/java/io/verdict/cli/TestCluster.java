@@ -1,5 +1,6 @@
 package io.verdict.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.verdict.client.VerdictAdmin;
@@ -50,6 +51,17 @@ record TestCluster(Path directory, LocalCluster processes) implements AutoClosea
             .setErr(new PrintWriter(error))
             .execute(arguments);
     return new CommandResult(exitCode, output.toString(), error.toString());
+  }
+
+  /** Acknowledges the loss of a restore or a recovery, as an operator does. */
+  void acknowledgeLoss() throws IOException {
+    String report = runClientCommand("loss", "show", "--json").output();
+    CommandResult result =
+        runClientCommand(
+            "loss", "acknowledge", new ObjectMapper().readTree(report).path("id").asText());
+    if (result.exitCode() != ExitCode.SUCCESS) {
+      throw new AssertionError(result);
+    }
   }
 
   /** Runs a client command against this cluster. */

@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
@@ -61,6 +62,12 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     for (ClusterDescription.Controller controller :
         Objects.requireNonNull(context.cluster().getDescription()).controllers()) {
       version = Math.min(version, getWireVersion(controller.nodeId(), replica.getGroupId()));
+    }
+    // A declared loss also enables the producer ids of version 2, which brokers must decode.
+    if (metadata.getBrokers().stream()
+        .anyMatch(
+            broker -> getWireVersion(broker.nodeId(), GroupIds.FIRST_PARTITION) == Versions.V1)) {
+      version = Versions.V1;
     }
     if (!state.getWithheldOutcomes().isEmpty()) {
       version = Math.max(version, Versions.V3);

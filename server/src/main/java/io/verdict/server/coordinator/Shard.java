@@ -248,8 +248,7 @@ final class Shard implements StateMachine {
     if (lossDeclarer.isRestoreUndeclared(state)) {
       byte[] command = createFirstCommand();
       if (command == null) {
-        UPGRADE_WAITS.logEvent(
-            () -> "A restored shard serves only once no controller runs release 0.1");
+        UPGRADE_WAITS.logEvent(() -> "A restored shard serves only once no node runs release 0.1");
       } else {
         declarationIndex = replica.appendEntry(command);
       }
