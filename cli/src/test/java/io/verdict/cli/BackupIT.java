@@ -157,16 +157,11 @@ class BackupIT {
   }
 
   @Test
-  void refusesCopiesWithoutARecordedStopOrWithADanglingLink() throws Exception {
+  void refusesCopiesWithoutARecordedStop() throws Exception {
     // The marker of this stop must not count for the next run.
     cluster.processes().stopCluster();
     cluster.processes().startCluster();
     cluster.processes().killCluster();
-    Path link =
-        Files.createSymbolicLink(
-            getDataDirectory(1).resolve("state/moved"), backup.resolve("absent"));
-    assertThat(createBackup(1).error()).contains("state/moved");
-    Files.delete(link);
 
     for (int nodeId : List.of(1, 2)) {
       assertThat(createBackup(nodeId).exitCode()).isZero();
@@ -174,6 +169,17 @@ class BackupIT {
     CommandResult result = verifyBackup();
     assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
     assertThat(result.output()).contains("Nodes [1, 2] recorded no stop");
+  }
+
+  @Test
+  void refusesDirectoriesWithUnreadableFiles() throws Exception {
+    cluster.processes().stopCluster();
+    Path stateDirectory = getDataDirectory(1).resolve("state");
+    Files.createSymbolicLink(stateDirectory.resolve("moved"), backup.resolve("absent"));
+    assertThat(createBackup(1).error()).contains("state/moved");
+
+    MoreFiles.deleteDirectoryContents(stateDirectory);
+    assertThat(createBackup(1).error()).contains("state is missing or empty");
   }
 
   private void checkHorizon() throws Exception {

@@ -80,8 +80,9 @@ class RandomLossTest {
   @MethodSource("listSeeds")
   void recoveryChangesNoAnswer(int seed) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
-    stopUnderLoad(cluster.controllers);
-    List<SimulatedNode> lostNodes = shuffleNodes(cluster.controllers).subList(0, 2);
+    List<SimulatedNode> lostNodes = stopUnderLoad(cluster.controllers);
+    // The first controller to stop lags, and the last one may have uncommitted entries.
+    lostNodes.remove(random.nextBoolean() ? 0 : 2);
     startInRandomOrder(lostNodes);
     assertThat(resolveHandles()).containsAll(handles);
     changeMetadata();
@@ -107,15 +108,18 @@ class RandomLossTest {
         (groupId, index) -> assertThat(getAppliedIndex(groupId)).isGreaterThanOrEqualTo(index));
   }
 
-  private void stopUnderLoad(List<SimulatedNode> nodes) {
+  /** Returns {@code nodes} in the order in which they stopped. */
+  private List<SimulatedNode> stopUnderLoad(List<SimulatedNode> nodes) {
     OutcomeClients application = new OutcomeClients(scenario);
     var producer = application.openProducer(null);
     commitTransactions(producer, 30);
-    for (SimulatedNode node : shuffleNodes(nodes)) {
+    List<SimulatedNode> stoppedNodes = shuffleNodes(nodes);
+    for (SimulatedNode node : stoppedNodes) {
       node.killProcess();
       commitTransactions(producer, random.nextInt(20));
     }
     application.killProcess();
+    return stoppedNodes;
   }
 
   private void commitTransactions(VerdictProducer<String, String> producer, int transactionCount) {

@@ -3,6 +3,7 @@ package io.verdict.server.identity;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.MoreFiles;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.runtime.Disk;
 import io.verdict.runtime.FileDisk;
 import io.verdict.runtime.ReadOnlyDisk;
@@ -58,9 +59,11 @@ public record ClusterBackup(Path directory) {
         throw new IOException(
             dataDirectory + " is marked as old or corrupt; start its node to rebuild it");
       }
-      long walPosition = OfflineLogReader.open(source).getWalPosition();
+      OfflineLogReader reader = OfflineLogReader.open(source);
+      long walPosition = reader.getWalPosition();
       WitnessStore.Contents witnesses = WitnessStore.readContents(source);
       List<String> paths = listDataFiles(source);
+      checkRequiredFiles(dataDirectory, reader, Set.copyOf(paths));
       long nowMillis = System.currentTimeMillis();
       try (FileDisk part = openEmptyDirectory(getNodeDirectory(identity.nodeId()));
           FileDisk copy = openEmptyDirectory(part.getRoot().resolve(DATA_DIRECTORY))) {
@@ -200,6 +203,24 @@ public record ClusterBackup(Path directory) {
       }
     }
     return paths;
+  }
+
+  private static void checkRequiredFiles(
+      Path dataDirectory, OfflineLogReader reader, Set<String> paths) throws IOException {
+    for (String path : reader.getSegmentPaths()) {
+      if (!paths.contains(path)) {
+        throw new IOException(dataDirectory.resolve(path) + " is missing");
+      }
+    }
+    boolean hasShard =
+        reader.getLogs().stream()
+            .anyMatch(
+                log -> log.groupId() != GroupIds.METADATA && !GroupIds.isPartition(log.groupId()));
+    if (hasShard
+        && paths.stream().noneMatch(path -> path.startsWith(DataDirectory.STATE_DIRECTORY + "/"))) {
+      throw new IOException(
+          dataDirectory.resolve(DataDirectory.STATE_DIRECTORY) + " is missing or empty");
+    }
   }
 
   /** Copies durably, and returns the checksum of each file as it was read. */

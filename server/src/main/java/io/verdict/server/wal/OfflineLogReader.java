@@ -63,6 +63,15 @@ public final class OfflineLogReader {
     return groups.values().stream().map(OfflineLogReader::summarizeLog).toList();
   }
 
+  /** Returns the paths of the segment files that hold entries. */
+  public List<String> getSegmentPaths() {
+    return groups.values().stream()
+        .flatMap(group -> group.segments().stream())
+        .filter(segment -> segment.getLastIndex() > segment.baseIndex())
+        .map(SegmentInfo::getPath)
+        .toList();
+  }
+
   /** Returns a group's replica in this directory, whose id is {@code id}. */
   public StoppedReplica getReplica(ReplicaId id, int groupId) {
     GroupState group = getGroup(groupId);

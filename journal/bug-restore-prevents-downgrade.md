@@ -1,0 +1,10 @@
+# A downgrade after a restore halted the controllers
+
+- **Found by:** an independent tester of the operator's tools.
+- **Showed:** `health` reported cluster version 1, but release 0.1 could not decode the log.
+- **Cause:** a restore logs a record of version 2.
+- **Fix:** a restored cluster rises to version 2 despite `cluster.version.max=1`, and `backup restore` says so. A
+  restored shard waits while a connected node runs 0.1. Rejected: the record of version 1, after which a lost commit
+  resolves as `ABORTED`.
+- **Cost:** a restore by this release ends the option of a rolling downgrade to 0.1.
+- **Test:** `LossVersionTest.restoreEndsVersion1AndItsLossNeedsNoAcknowledgementAfterAnUpgrade`.
