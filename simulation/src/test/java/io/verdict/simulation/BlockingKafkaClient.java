@@ -27,7 +27,11 @@ final class BlockingKafkaClient {
   final KafkaProtocolClient connections;
 
   BlockingKafkaClient(Scenario scenario, boolean isJava) {
-    connections = new KafkaProtocolClient(scenario.context, scenario.cluster, "kafka", isJava);
+    this(scenario, isJava, "kafka");
+  }
+
+  BlockingKafkaClient(Scenario scenario, boolean isJava, String clientId) {
+    connections = new KafkaProtocolClient(scenario.context, scenario.cluster, clientId, isJava);
   }
 
   void delayNextRequest(ApiKeys delayedKey, Duration delay) {

@@ -31,8 +31,8 @@ class RegisteredTransactionTest {
   private static final int MAX_OPEN_PRODUCERS = 20;
 
   private final Scenario scenario = Scenario.startCluster(createPlan());
-  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
-  private final InitProducerIdResponseData producer = client.initializeProducer(TRANSACTIONAL_ID);
+  private BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+  private InitProducerIdResponseData producer = client.initializeProducer(TRANSACTIONAL_ID);
 
   @BeforeEach
   void beginTransaction() {
@@ -101,6 +101,32 @@ class RegisteredTransactionTest {
     client.initializeProducer(TRANSACTIONAL_ID);
 
     checkRefusals(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @Test
+  void connectSourceKeepsItsIdleEpoch() {
+    openConnectProducer();
+    scenario.runFor(IDLE_TIMEOUT.multipliedBy(2));
+
+    assertThat(sendBatch(WRITTEN, 0)).isEqualTo(Errors.NONE);
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void connectSourceRetriesWithoutAQuorum() {
+    openConnectProducer();
+    assertThat(sendBatch(WRITTEN, 0)).isEqualTo(Errors.NONE);
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(ofSeconds(5));
+    scenario.cluster.controllers.forEach(SimulatedNode::startProcess);
+
+    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(Errors.NONE);
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
+  private void openConnectProducer() {
+    client = new BlockingKafkaClient(scenario, /* isJava= */ true, "connector-producer-source-0");
+    producer = client.initializeProducer(TRANSACTIONAL_ID);
   }
 
   private void checkRefusals(Errors expected) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of a partition. It is confined to its event loop. */
@@ -164,9 +165,22 @@ public final class Partition {
    * Returns the transactions without a known outcome: by first offset, and then the deferred ones.
    */
   public List<OpenTransaction> listOpenTransactions(int maxCount) {
+    return describeTransactions(Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
+  }
+
+  /** As {@link #listOpenTransactions}, followed by all further transactions of Kafka producers. */
+  public List<OpenTransaction> listOldestAndKafkaTransactions(int oldestCount) {
+    return describeTransactions(
+        Stream.concat(
+            Streams.stream(state.getUndecidedTransactions()).limit(oldestCount),
+            Streams.stream(state.getUndecidedTransactions())
+                .skip(oldestCount)
+                .filter(transaction -> !transaction.isNative)));
+  }
+
+  private List<OpenTransaction> describeTransactions(Stream<PartitionTransaction> transactions) {
     long nowNanos = context.loop().getMonotonicNanos();
-    return Streams.stream(state.getUndecidedTransactions())
-        .limit(maxCount)
+    return transactions
         .map(
             transaction ->
                 new OpenTransaction(

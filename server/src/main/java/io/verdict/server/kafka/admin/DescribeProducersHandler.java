@@ -19,7 +19,10 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Lists the open transactions of partitions, each as a producer, oldest first. */
 final class DescribeProducersHandler implements ApiHandler<DescribeProducersRequestData> {
-  private static final int MAX_TRANSACTIONS_PER_PARTITION = 100;
+  /**
+   * Only native transactions are omitted beyond this, since Flink aborts the ones that it finds.
+   */
+  private static final int OLDEST_TRANSACTION_COUNT = 100;
 
   private final KafkaLoop loop;
 
@@ -59,7 +62,7 @@ final class DescribeProducersHandler implements ApiHandler<DescribeProducersRequ
     long nowMillis = owner.getEventLoop().getWallClockMillis();
     return createResult(index, Errors.NONE)
         .setActiveProducers(
-            partition.listOpenTransactions(MAX_TRANSACTIONS_PER_PARTITION).stream()
+            partition.listOldestAndKafkaTransactions(OLDEST_TRANSACTION_COUNT).stream()
                 .map(
                     open ->
                         new ProducerState()

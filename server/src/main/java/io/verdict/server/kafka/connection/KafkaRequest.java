@@ -74,6 +74,11 @@ public final class KafkaRequest {
     return isFromKafkaStreams() ? Errors.INVALID_PRODUCER_EPOCH.code() : error.code();
   }
 
+  /** Such a task stops for good on TRANSACTION_ABORTABLE. MirrorMaker's tasks are among them. */
+  public boolean isFromConnectSource() {
+    return Strings.nullToEmpty(header.clientId()).startsWith("connector-producer-");
+  }
+
   public boolean isFromKafkaStreams() {
     return STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find();
   }

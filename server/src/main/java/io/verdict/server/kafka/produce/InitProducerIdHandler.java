@@ -93,6 +93,7 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
             request.sendResponse(createResponse(Errors.CONCURRENT_TRANSACTIONS, -1));
           } else {
             reportEpoch(
+                request,
                 response,
                 timeoutSeconds,
                 (error, producerId) -> request.sendResponse(createResponse(error, producerId)));
@@ -113,11 +114,12 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
         previous,
         /* isOwner= */ true,
         request.getConnection().getPrincipal(),
-        response -> reportEpoch(response, timeoutSeconds, callback));
+        response -> reportEpoch(request, response, timeoutSeconds, callback));
   }
 
   /** Reports an error, or NONE and the Kafka producer id of the new epoch. */
   private static void reportEpoch(
+      KafkaRequest request,
       @Nullable OpenProducerResponse response,
       int timeoutSeconds,
       BiConsumer<Errors, Long> callback) {
@@ -127,7 +129,21 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
     }
     KafkaProducerId id =
         new KafkaProducerId(response.producerId(), response.epoch(), timeoutSeconds);
-    if (id.isEncodable()) {
+    if (id.isEncodable() && request.isFromConnectSource()) {
+      request
+          .getConnection()
+          .loop
+          .shards
+          .extendIdleTimeout(
+              id,
+              error -> {
+                if (error == ErrorCode.NO_QUORUM) {
+                  callback.accept(Errors.COORDINATOR_NOT_AVAILABLE, -1L);
+                } else {
+                  callback.accept(Errors.NONE, id.encodeId());
+                }
+              });
+    } else if (id.isEncodable()) {
       callback.accept(Errors.NONE, id.encodeId());
     } else {
       LOG.warn("{} exceeds Kafka's 63 bits; use another transactional.id", id);

@@ -59,7 +59,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       @Nullable TransactionId transactionId,
       String principal,
       SequenceRules rules,
-      boolean isProtocolV1) {}
+      boolean isProtocolV1,
+      boolean waitsForQuorum) {}
 
   ProduceHandler(KafkaLoop loop) {
     this.loop = loop;
@@ -230,7 +231,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     KafkaConnection connection = request.getConnection();
     Write write =
         new Write(
-            groupId, batch, id, connection.getPrincipal(), rules, request.isProtocolV1Write());
+            groupId,
+            batch,
+            id,
+            connection.getPrincipal(),
+            rules,
+            request.isProtocolV1Write(),
+            /* waitsForQuorum= */ id == null || request.isFromConnectSource());
     loop.callGroupLoop(groupId, (owner, reply) -> appendBatch(owner, write, reply), callback);
   }
 
@@ -254,7 +261,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           callback.accept(
               error == ErrorCode.NONE
                   ? new Result(success, null, baseOffset, startOffset)
-                  : convertError(owner, groupId, batch, error));
+                  : convertError(owner, write, error));
         };
     TransactionId id = write.transactionId();
     if (id == null) {
@@ -274,8 +281,9 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           .getWriteHandler()
           .appendKafkaTransactionalBatch(
               groupId, id, timeoutMillis, write.principal(), batch, registrar, onWrite);
-    } else if (Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
-        != Errors.NONE) {
+    } else if (write.waitsForQuorum()
+        || Leadership.checkLeader(broker.getPartition(groupId), Leadership.NO_EPOCH)
+            != Errors.NONE) {
       // This broker may be the isolated one, and only this error makes a client look elsewhere.
       callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
     } else {
@@ -284,10 +292,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
   }
 
-  private static Result convertError(KafkaLoop owner, int groupId, byte[] batch, ErrorCode error) {
+  private static Result convertError(KafkaLoop owner, Write write, ErrorCode error) {
+    int groupId = write.groupId();
+    byte[] batch = write.batch();
     boolean isTransactional = RecordBatches.isTransactional(batch);
     return switch (error) {
-      case NOT_LEADER, NO_QUORUM -> convertUnavailability(owner, groupId, isTransactional, error);
+      case NOT_LEADER, NO_QUORUM ->
+          convertUnavailability(owner, groupId, write.waitsForQuorum(), error);
       case UNKNOWN_TOPIC -> new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
       case OVERLOADED -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The partition is overloaded");
       case DISK_FULL -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The leader's disk is full");
@@ -351,8 +362,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
 
   /** A client retries through a failover, but a transaction does not wait for a lost majority. */
   private static Result convertUnavailability(
-      KafkaLoop owner, int groupId, boolean isTransactional, ErrorCode error) {
-    if (isTransactional
+      KafkaLoop owner, int groupId, boolean waitsForQuorum, ErrorCode error) {
+    if (!waitsForQuorum
         && owner.getMetadata().getPartition(groupId) != null
         && !owner.getContext().cluster().hasQuorum(groupId)) {
       return new Result(Errors.TRANSACTION_ABORTABLE, "The partition has no quorum");

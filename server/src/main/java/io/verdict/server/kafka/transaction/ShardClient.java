@@ -48,6 +48,9 @@ public final class ShardClient {
   /** The partitions of a Kafka transaction inquire, because EndTxn does not name them. */
   private static final int[] NO_PARTICIPANTS = {};
 
+  /** No client reaches this sequence, so its registration lasts as long as its epoch. */
+  private static final long RESERVED_SEQUENCE = 1L << 62;
+
   private final EventLoop loop;
   private final ClusterView cluster;
 
@@ -173,6 +176,17 @@ public final class ShardClient {
                 response instanceof RegistrationResult result
                     ? result.error()
                     : ErrorCode.NO_QUORUM));
+  }
+
+  /** Extends an epoch's idle timeout by 7 days. Reports as {@link #registerTransaction} does. */
+  public void extendIdleTimeout(KafkaProducerId producer, Consumer<ErrorCode> callback) {
+    registerTransaction(
+        new TransactionRegistration(
+            producer.toTransactionId(RESERVED_SEQUENCE, getShardCount()),
+            /* hasWrites= */ false,
+            NO_PARTICIPANTS,
+            KafkaProducerId.MAX_TIMEOUT_MILLIS),
+        callback);
   }
 
   public void getTransactionUsage(TransactionId id, Consumer<@Nullable TransactionUsage> callback) {
