@@ -106,7 +106,7 @@ class RegisteredTransactionTest {
   @Test
   void connectSourceKeepsItsIdleEpoch() {
     openConnectProducer();
-    scenario.runFor(IDLE_TIMEOUT.multipliedBy(2));
+    scenario.runFor(IDLE_TIMEOUT.multipliedBy(3));
 
     assertThat(sendBatch(WRITTEN, 0)).isEqualTo(Errors.NONE);
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);

@@ -7,12 +7,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the chunks of a partition's {@link CompactedLog}. */
 final class CompactedReader {
   private final Partition partition;
   private boolean isSearching;
+
+  /** The running search's argument for {@code onNoDigest}. */
+  private long lastRecordCount;
 
   /** Batches in offset order, and the offset at which the next read continues. */
   record Page(List<CompactedBatch> batches, long nextOffset) {
@@ -72,28 +76,32 @@ final class CompactedReader {
    * Answers a retried batch whose original write is deleted, from the digests in the chunks.
    *
    * @param lastBaseOffset the offset of the producer's last batch
-   * @param onNoDigest answers instead if no chunk has the batch's digest
+   * @param onNoDigest answers instead if no chunk has the batch's digest. It receives the record
+   *     count of the producer's last batch if that one has a digest, and otherwise 0
    */
-  void answerDuplicate(WriteRequest request, long lastBaseOffset, Runnable onNoDigest) {
+  void answerDuplicate(WriteRequest request, long lastBaseOffset, LongConsumer onNoDigest) {
     if (isSearching) {
       request.refuse(ErrorCode.OVERLOADED);
       return;
     }
     isSearching = true;
+    lastRecordCount = 0;
     findDigest(
         CompactedBatch.computeDigest(request.batch()),
+        lastBaseOffset,
         Math.min(lastBaseOffset, partition.getState().compactedLog.getEndOffset() - 1),
         (error, baseOffset) -> {
           isSearching = false;
           if (error == ErrorCode.OUT_OF_ORDER_WRITE) {
-            onNoDigest.run();
+            onNoDigest.accept(lastRecordCount);
           } else {
             request.callback().onComplete(error, baseOffset);
           }
         });
   }
 
-  private void findDigest(byte[] digest, long lastOffset, WriteCallback callback) {
+  private void findDigest(
+      byte[] digest, long lastBaseOffset, long lastOffset, WriteCallback callback) {
     CompactedLog log = partition.getState().compactedLog;
     if (!log.containsOffset(lastOffset)) {
       callback.onComplete(ErrorCode.OUT_OF_ORDER_WRITE, WriteCallback.UNKNOWN_OFFSET);
@@ -107,12 +115,16 @@ final class CompactedReader {
             callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
             return;
           }
-          page.batches().stream()
-              .filter(batch -> Arrays.equals(batch.digest(), digest))
-              .findFirst()
-              .ifPresentOrElse(
-                  batch -> callback.onComplete(ErrorCode.NONE, batch.baseOffset()),
-                  () -> findDigest(digest, startOffset - 1, callback));
+          for (CompactedBatch batch : page.batches()) {
+            if (Arrays.equals(batch.digest(), digest)) {
+              callback.onComplete(ErrorCode.NONE, batch.baseOffset());
+              return;
+            }
+            if (batch.baseOffset() == lastBaseOffset && batch.digest().length > 0) {
+              lastRecordCount = batch.endOffset() - batch.baseOffset();
+            }
+          }
+          findDigest(digest, lastBaseOffset, startOffset - 1, callback);
         });
   }
 }

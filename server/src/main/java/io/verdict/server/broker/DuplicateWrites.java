@@ -2,6 +2,7 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a write whose sequence numbers are already taken by applied writes of its producer. */
@@ -50,11 +51,12 @@ final class DuplicateWrites {
    */
   private static void answerWithoutOriginal(
       Partition partition, WriteRequest request, long sequence, SequenceState state) {
-    Runnable onNoDigest =
-        () -> {
-          boolean isLatest =
-              sequence + RecordBatches.getRecordCount(request.batch()) == state.nextSequence();
-          if (request.hasUniqueSequences()) {
+    long endSequence = sequence + RecordBatches.getRecordCount(request.batch());
+    LongConsumer onNoDigest =
+        lastRecordCount -> {
+          boolean isLatest = endSequence == state.nextSequence();
+          boolean differsFromLastBatch = endSequence > state.nextSequence() - lastRecordCount;
+          if (request.hasUniqueSequences() && !differsFromLastBatch) {
             request
                 .callback()
                 .onComplete(
@@ -70,7 +72,7 @@ final class DuplicateWrites {
           .compactedReader
           .answerDuplicate(request, state.lastBaseOffset(), onNoDigest);
     } else {
-      onNoDigest.run();
+      onNoDigest.accept(0);
     }
   }
 

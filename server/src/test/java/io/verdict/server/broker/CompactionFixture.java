@@ -29,6 +29,8 @@ final class CompactionFixture {
           Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
   private final Map<ScriptedProducer, Long> writeCounts = new HashMap<>();
 
+  boolean hasUniqueSequences;
+
   record Result(ErrorCode error, long baseOffset) {}
 
   CompactionFixture(long seed) {
@@ -61,7 +63,7 @@ final class CompactionFixture {
             handler.appendKafkaBatch(
                 GROUP_ID,
                 batch,
-                new SequenceRules(/* maySkipSequences= */ false, /* hasUniqueSequences= */ false),
+                new SequenceRules(/* maySkipSequences= */ false, hasUniqueSequences),
                 (error, offset) -> callback.accept(new Result(error, offset))));
   }
 

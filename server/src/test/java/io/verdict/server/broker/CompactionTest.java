@@ -277,6 +277,10 @@ class CompactionTest {
     }
     assertThat(appendIdempotent(5, "a=other").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
     assertThat(appendIdempotent(0, "a=0").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
+    topic.hasUniqueSequences = true;
+    assertThat(appendIdempotent(5, "a=other").error()).isEqualTo(ErrorCode.OUT_OF_ORDER_WRITE);
+    assertThat(appendIdempotent(0, "a=0"))
+        .isEqualTo(new Result(ErrorCode.NONE, WriteCallback.UNKNOWN_OFFSET));
     assertThat(topic.readRecords()).containsOnlyKeys(1L, 3L, 5L, 7L, 9L, 11L, 13L);
   }
 
