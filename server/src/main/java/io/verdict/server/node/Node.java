@@ -233,7 +233,8 @@ public final class Node {
         ClusterClient.startNodeView(loop, description, dispatcher, config.timing());
     // The original cluster may still run at the addresses that a backup has registered.
     cluster.excludeBrokers(registered -> directory.isBackupRun(registered.incarnationId()));
-    Authorizer authorizer = new Authorizer(accessPolicy, cluster.getMetadata());
+    Authorizer authorizer =
+        new Authorizer(accessPolicy, cluster.getMetadata(), cluster::isMetadataCaughtUp);
     if (accessPolicy.enforced()) {
       dispatcher.setClientGuard(new MessageGuard(authorizer, cluster.getMetadata())::admitMessage);
     }

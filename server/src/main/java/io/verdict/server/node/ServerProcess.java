@@ -90,9 +90,7 @@ public final class ServerProcess {
               .thenAccept(
                   loops ->
                       authenticator.setMetadata(
-                          loops.stream()
-                              .map(loop -> loop.context().cluster().getMetadata())
-                              .toList()));
+                          loops.stream().map(loop -> loop.context().cluster()).toList()));
     }
     Worker reserveWorker = environment.workers().createWorker("reserve");
     Runnable renewReserve = () -> reserveWorker.submit(() -> SpaceReserve.renewIfPossible(disk));

@@ -1,6 +1,6 @@
 package io.verdict.server.security;
 
-import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.ScramExchange;
@@ -23,7 +23,7 @@ public final class NodeAuthenticator implements Authenticator {
   private final SslPrincipalMapper principalMapper;
   private final Set<String> nodePrincipals;
   private final boolean scramEnabled;
-  private volatile List<ClusterMetadata> metadataByLoop = List.of();
+  private volatile List<ClusterView> viewsByLoop = List.of();
 
   public NodeAuthenticator(
       TlsContext tls,
@@ -37,8 +37,8 @@ public final class NodeAuthenticator implements Authenticator {
   }
 
   /** Supplies the verifiers once the node serves. Each element is read only on its own loop. */
-  public void setMetadata(List<ClusterMetadata> metadataByLoop) {
-    this.metadataByLoop = metadataByLoop;
+  public void setMetadata(List<ClusterView> viewsByLoop) {
+    this.viewsByLoop = viewsByLoop;
   }
 
   @Override
@@ -65,7 +65,7 @@ public final class NodeAuthenticator implements Authenticator {
 
   @Override
   public boolean isReady(int loopIndex) {
-    return !metadataByLoop.isEmpty() && metadataByLoop.get(loopIndex).getVersion() > 0;
+    return !viewsByLoop.isEmpty() && viewsByLoop.get(loopIndex).getMetadata().getVersion() > 0;
   }
 
   @Override
@@ -90,14 +90,16 @@ public final class NodeAuthenticator implements Authenticator {
 
   private @Nullable ScramAccount findAccount(int loopIndex, ScramUser user) {
     ScramVerifier verifier = findVerifier(loopIndex, user);
-    ClusterMetadata view = metadataByLoop.get(loopIndex);
-    return verifier == null ? null : new ScramAccount(verifier, view.getAccess(), () -> true);
+    ClusterView view = viewsByLoop.get(loopIndex);
+    return verifier == null
+        ? null
+        : new ScramAccount(verifier, view.getMetadata().getAccess(), view::isMetadataCaughtUp);
   }
 
   /** A node's principal is a super user, which a password must not be able to impersonate. */
   private @Nullable ScramVerifier findVerifier(int loopIndex, ScramUser user) {
     return isNodePrincipal(Acl.PRINCIPAL_PREFIX + user.name())
         ? null
-        : metadataByLoop.get(loopIndex).getAccess().getVerifiers().get(user);
+        : viewsByLoop.get(loopIndex).getMetadata().getAccess().getVerifiers().get(user);
   }
 }
