@@ -105,6 +105,8 @@ final class FetchFixture {
 
   void performOperation(AdminOperation operation) {
     awaitResult(admin.performOperationAsync(operation));
+    // The node's own metadata may follow the response.
+    simulator.runFor(Duration.ofMillis(100));
   }
 
   Uuid getTopicId() {
