@@ -7,6 +7,9 @@ import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.protocol.ErrorCode;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,8 +21,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,6 +36,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -62,6 +69,8 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
   /** The poll whose offsets are not committed yet. It is finished before the next one. */
   private ConsumerRecords<K, V> records = ConsumerRecords.empty();
+
+  private @Nullable RecordDeserializationException deserializationFailure;
 
   /** The part of {@link #records} to handle, or null until that is known. */
   private @Nullable Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted;
@@ -149,7 +158,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
    */
   public int processRecords(Duration timeout) {
     if (records.isEmpty()) {
-      records = consumer.poll(timeout);
+      records = pollRecords(timeout);
       if (records.isEmpty()) {
         return 0;
       }
@@ -161,15 +170,27 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       deliveries =
           admitted.values().stream()
               .flatMap(List::stream)
-              .map(record -> new Delivery<>(record, handler, completedRanges.findRange(record)))
+              .map(
+                  record ->
+                      new Delivery<>(
+                          record,
+                          handler,
+                          completedRanges.findRange(record),
+                          deserializationFailure))
               .toList();
     }
-    runStep(delivery -> delivery.advanceClaim(producer, resolver));
+    joinSteps(
+        combineSteps(
+            deliveries.stream()
+                .map(
+                    delivery ->
+                        CompletableFuture.completedFuture(delivery)
+                            .thenCompose(started -> started.advanceClaim(producer, resolver)))));
     if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
       sleepBeforeRetry();
       return 0;
     }
-    runStep(delivery -> CompletableFuture.runAsync(delivery::callHandler, executor));
+    callHandlers();
     commitOffsets(completedRanges.storeRanges(admitted));
     int recordCount = deliveries.size();
     records = ConsumerRecords.empty();
@@ -186,14 +207,77 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     closeResources(List.of(consumer, rangeStore, producer, resolver));
   }
 
-  /** Even when it throws, no step is still running, so the next call cannot repeat one. */
-  private void runStep(Function<Delivery<K, V>, CompletableFuture<Void>> startStep) {
-    CompletableFuture<?>[] steps =
-        deliveries.stream()
-            .map(delivery -> CompletableFuture.completedFuture(delivery).thenCompose(startStep))
-            .toArray(CompletableFuture<?>[]::new);
+  /** A record that cannot be deserialized is returned alone, without its key and value. */
+  private ConsumerRecords<K, V> pollRecords(Duration timeout) {
     try {
-      CompletableFuture.allOf(steps).join();
+      deserializationFailure = null;
+      return consumer.poll(timeout);
+    } catch (RecordDeserializationException failure) {
+      if (isTransient(failure)) {
+        throw failure;
+      }
+      deserializationFailure = failure;
+      TopicPartition partition = failure.topicPartition();
+      consumer.seek(partition, failure.offset() + 1);
+      return wrapRecord(
+          partition,
+          new ConsumerRecord<>(
+              partition.topic(),
+              partition.partition(),
+              failure.offset(),
+              failure.timestamp(),
+              failure.timestampType(),
+              ConsumerRecord.NULL_SIZE,
+              ConsumerRecord.NULL_SIZE,
+              null,
+              null,
+              failure.headers(),
+              Optional.empty()));
+    }
+  }
+
+  /** A deserializer may depend on a service, such as a schema registry. */
+  private static boolean isTransient(@Nullable Throwable failure) {
+    return failure instanceof RetriableException
+        || failure instanceof SocketException
+        || failure instanceof InterruptedIOException
+        || failure instanceof UnknownHostException
+        || (failure != null && isTransient(failure.getCause()));
+  }
+
+  @SuppressWarnings({"deprecation", "removal"}) // kafka-clients 3.9 has no other constructor.
+  private ConsumerRecords<K, V> wrapRecord(TopicPartition partition, ConsumerRecord<K, V> record) {
+    return new ConsumerRecords<>(Map.of(partition, List.of(record)));
+  }
+
+  private void callHandlers() {
+    List<HandlerTask> tasks =
+        deliveries.stream()
+            .map(delivery -> HandlerTask.submitTask(executor, delivery::callHandler))
+            .toList();
+    CompletableFuture<Void> allTasks = combineSteps(tasks.stream().map(task -> task.future));
+    CountDownLatch finished = new CountDownLatch(1);
+    CompletableFuture<Void> signalled =
+        allTasks.whenComplete((unused, failure) -> finished.countDown());
+    try {
+      if (!allTasks.isDone()) {
+        finished.await();
+      }
+    } catch (InterruptedException interrupt) {
+      InterruptException cause = new InterruptException(interrupt);
+      tasks.forEach(task -> task.withdrawTask(cause));
+    }
+    joinSteps(signalled);
+  }
+
+  private static CompletableFuture<Void> combineSteps(Stream<CompletableFuture<Void>> steps) {
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Even when it throws, no step is still running, so the next call cannot repeat one. */
+  private static void joinSteps(CompletableFuture<Void> steps) {
+    try {
+      steps.join();
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
     }

@@ -44,13 +44,20 @@ final class Delivery<K, V> {
 
   /** {@code range} is null unless it contains {@code record}. */
   Delivery(
-      ConsumerRecord<K, V> record, RecordHandler<K, V> handler, @Nullable CompletedRange range) {
+      ConsumerRecord<K, V> record,
+      RecordHandler<K, V> handler,
+      @Nullable CompletedRange range,
+      @Nullable Exception deserializationFailure) {
     this.record = record;
     this.handler = handler;
     wasCompleted = range != null;
     // A range without an identity may be that of other records, so the claim still decides.
     if (range != null && range.identity() != null) {
       state = new Completed();
+      return;
+    }
+    if (deserializationFailure != null) {
+      state = createUnreconciled(Reason.INVALID_KEY, deserializationFailure);
       return;
     }
     try {

@@ -20,7 +20,8 @@ public record ReconciliationCause(Reason reason, @Nullable Exception failure) {
     CLAIM_UNVERIFIABLE,
     /**
      * {@link RecordHandler#getIdempotencyKey} threw or returned no valid key; nothing was
-     * processed.
+     * processed. If a deserializer threw, the record has no key and value, and the failure is a
+     * {@code RecordDeserializationException} with their bytes.
      */
     INVALID_KEY
   }

@@ -18,15 +18,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.RecordDeserializationException.DeserializationExceptionOrigin;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -43,6 +48,7 @@ class AtMostOnceConsumerTest {
   private Optional<UUID> topicId = Optional.of(new UUID(0, 1));
   private int leaderEpoch = 1;
   private long timestamp = 1;
+  private Executor executor = Runnable::run;
   private Runnable afterCall = () -> {};
 
   @BeforeEach
@@ -236,6 +242,52 @@ class AtMostOnceConsumerTest {
   }
 
   @Test
+  void reconcilesARecordThatCannotBeDeserialized() {
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0);
+    source.setPollException(
+        new RecordDeserializationException(
+            DeserializationExceptionOrigin.VALUE,
+            PARTITION,
+            0,
+            timestamp,
+            TimestampType.CREATE_TIME,
+            null,
+            null,
+            new RecordHeaders(),
+            "Injected",
+            null));
+
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("INVALID_KEY null");
+    assertThat(source.position(PARTITION)).isEqualTo(1);
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void withdrawsTheCallsThatHaveNotStartedAtAnInterrupt() {
+    List<Runnable> queuedTasks = new ArrayList<>();
+    executor =
+        task -> {
+          if (queuedTasks.isEmpty()) {
+            queuedTasks.add(task);
+            Thread.currentThread().interrupt();
+          } else {
+            task.run();
+          }
+        };
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
+
+    assertThatThrownBy(() -> finishPoll(consumer)).isInstanceOf(InterruptException.class);
+    assertThat(Thread.interrupted()).isTrue();
+    queuedTasks.get(0).run();
+    assertThat(calls).isEmpty();
+
+    finishPoll(consumer);
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
   void claimsTheRecordsOfARangeWithoutAnIdentity() {
     rangeStore.commitSync(Map.of(PARTITION, new OffsetAndMetadata(3, "0")));
     claimKey("a");
@@ -282,7 +334,7 @@ class AtMostOnceConsumerTest {
             topic -> topicId,
             List.of("orders"),
             new Handler(),
-            Runnable::run);
+            executor);
     source.rebalance(List.of(PARTITION));
     source.updateBeginningOffsets(Map.of(PARTITION, 0L));
     source.seek(PARTITION, startOffset);
