@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -50,6 +53,27 @@ class ConsumerGroupIT {
   static void stopCluster() throws IOException {
     admin.close();
     cluster.close();
+  }
+
+  @Test
+  void neverOmitsACommittedOffsetWhileAnotherIsPending() throws Exception {
+    TopicPartition partition = clients.createTopic("pending", 1).get(0);
+    Map<TopicPartition, OffsetAndMetadata> committed = Map.of(partition, new OffsetAndMetadata(40));
+    admin.alterConsumerGroupOffsets("pending", committed).all().get();
+    try (var producer = clients.openTransactionalProducer("pending");
+        var consumer = openConsumer("pending", "classic", Map.of())) {
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(partition, new OffsetAndMetadata(50)), consumer.groupMetadata());
+
+      var listed = admin.listConsumerGroupOffsets("pending").partitionsToOffsetAndMetadata();
+
+      // The coordinator stops waiting for the outcome after 2 s.
+      assertThatThrownBy(() -> listed.get(4, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      producer.abortTransaction();
+      assertThat(listed.get()).isEqualTo(committed);
+    }
   }
 
   @ParameterizedTest

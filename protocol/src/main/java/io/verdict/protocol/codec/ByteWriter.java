@@ -85,6 +85,11 @@ public final class ByteWriter {
 
   public void writeBytes(byte[] value) {
     writeUnsigned(value.length);
+    if (sink != null && value.length > array.length) {
+      flushToSink();
+      sink.accept(ByteBuffer.wrap(value));
+      return;
+    }
     reserveBytes(value.length);
     System.arraycopy(value, 0, array, size, value.length);
     size += value.length;

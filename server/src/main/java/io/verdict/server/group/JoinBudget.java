@@ -3,6 +3,7 @@ package io.verdict.server.group;
 import io.verdict.protocol.net.Clock;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -31,11 +32,14 @@ final class JoinBudget {
   }
 
   /** Returns false if {@code join} must be refused. It replaces its member's earlier join. */
-  boolean reserveMemory(JoinGroupRequestData join, int requestBytes) {
+  boolean reserveMemory(JoinGroupRequestData join, int requestBytes, Set<String> topicNames) {
     Object key =
         join.memberId().isEmpty() ? new Object() : new MemberKey(join.groupId(), join.memberId());
     Reservation previous = reservations.get(key);
-    long sizeBytes = MEMBER_OVERHEAD_BYTES + requestBytes;
+    long sizeBytes =
+        MEMBER_OVERHEAD_BYTES
+            + requestBytes
+            + OffsetsBudget.TOPIC_NAME_HEAP_BYTES * countUnknownTopics(join, topicNames);
     long addedBytes = sizeBytes - (previous == null ? 0 : previous.sizeBytes());
     if (reservedBytes + addedBytes > Math.min(MAX_BYTES, heapLimit.getAsLong() / 2)) {
       return false;
@@ -50,5 +54,17 @@ final class JoinBudget {
     long nowNanos = clock.getMonotonicNanos();
     reservations.values().removeIf(reservation -> reservation.expiryNanos() <= nowNanos);
     reservedBytes = reservations.values().stream().mapToLong(Reservation::sizeBytes).sum();
+  }
+
+  /** The names of existing topics are few, and shared by a group's members. */
+  private static long countUnknownTopics(JoinGroupRequestData join, Set<String> topicNames) {
+    return join.protocols().stream()
+        .mapToLong(
+            protocol ->
+                ClassicSubscriptions.listTopics(protocol.metadata()).stream()
+                    .filter(topic -> !topicNames.contains(topic))
+                    .count())
+        .max()
+        .orElse(0);
   }
 }

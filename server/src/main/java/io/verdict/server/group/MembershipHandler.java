@@ -74,7 +74,7 @@ final class MembershipHandler {
         data.groupId(),
         reply,
         (coordinator, result) -> {
-          if (coordinator.getJoinBudget().reserveMemory(data, request.getSizeBytes())) {
+          if (coordinator.reserveJoinMemory(data, request.getSizeBytes())) {
             coordinator.executeDeferred(
                 (groups, future) -> {
                   admitMembers(

@@ -138,6 +138,13 @@ final class OffsetHandler {
     }
     Consumer<OffsetFetchResponseGroup> sink =
         result -> {
+          // The Java admin client omits a partition with an error, as if it had no offset.
+          if (!requireStable
+              && request.getConnection().isJavaClient()
+              && hasPendingOffset(result)) {
+            reply.sendError(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            return;
+          }
           if (result.errorCode() == Errors.NONE.code()) {
             result.setTopics(new ArrayList<>(result.topics()));
             if (query.topics() == null) {
@@ -154,6 +161,12 @@ final class OffsetHandler {
             sink,
             error -> OffsetFetchResponse.groupError(query, error.error(), client.requestVersion())),
         (coordinator, result) -> coordinator.fetchOffsets(query, requireStable, result));
+  }
+
+  private static boolean hasPendingOffset(OffsetFetchResponseGroup result) {
+    return result.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
   }
 
   /** Returns false if the topic was refused. As in Kafka, an unknown name just has no offsets. */

@@ -2,7 +2,6 @@ package io.verdict.server.group;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,11 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.Readable;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
@@ -65,7 +62,10 @@ final class OffsetRetention {
         if (unusedSinceMillis.containsRow(key.group())) {
           group
               .members()
-              .forEach(member -> markUsed(key.group(), listTopics(member.subscription())));
+              .forEach(
+                  member ->
+                      markUsed(
+                          key.group(), ClassicSubscriptions.listTopics(member.subscription())));
         }
       }
     } else if (value instanceof ConsumerGroupMemberMetadataValue member) {
@@ -142,16 +142,6 @@ final class OffsetRetention {
   /** A subscription may begin and end between two scans. */
   private void markUsed(String consumerGroupId, List<String> topics) {
     topics.forEach(topic -> unusedSinceMillis.remove(consumerGroupId, topic));
-  }
-
-  private static List<String> listTopics(byte[] classicSubscription) {
-    try {
-      ByteBuffer input = ByteBuffer.wrap(classicSubscription);
-      ConsumerProtocol.deserializeVersion(input);
-      return ConsumerProtocol.deserializeConsumerProtocolSubscription(input, (short) 0).topics();
-    } catch (SchemaException e) {
-      return List.of(); // The member is not a consumer.
-    }
   }
 
   /** Every key starts with the group id, but their classes have no common accessor. */

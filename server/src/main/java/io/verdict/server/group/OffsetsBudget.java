@@ -15,6 +15,7 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAs
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMemberValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class OffsetsBudget {
   /** Those two have a copy of the key and value, and so has the latest snapshot. */
   private static final int COPY_COUNT = 3;
 
-  private static final int TOPIC_NAME_HEAP_BYTES = 128;
+  static final int TOPIC_NAME_HEAP_BYTES = 128;
   private static final int PARTITION_HEAP_BYTES = 64;
 
   /** An offset up to this size can always be replaced, so consumers continue at the limit. */
@@ -165,6 +166,12 @@ final class OffsetsBudget {
     long partitionCount = 0;
     if (value instanceof ConsumerGroupMemberMetadataValue member) {
       topicCount = member.subscribedTopicNames().size();
+    } else if (value instanceof GroupMetadataValue group) {
+      topicCount =
+          group.members().stream()
+              .flatMap(member -> ClassicSubscriptions.listTopics(member.subscription()).stream())
+              .distinct()
+              .count();
     } else if (value instanceof ConsumerGroupRegularExpressionValue pattern) {
       topicCount = pattern.topics().size();
     } else if (value instanceof ConsumerGroupTargetAssignmentMemberValue target) {

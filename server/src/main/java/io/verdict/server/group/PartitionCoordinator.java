@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
@@ -161,8 +162,8 @@ final class PartitionCoordinator {
     return patterns;
   }
 
-  JoinBudget getJoinBudget() {
-    return joinBudget;
+  boolean reserveJoinMemory(JoinGroupRequestData join, int requestBytes) {
+    return joinBudget.reserveMemory(join, requestBytes, topics.topicNames());
   }
 
   PendingTransactions getTransactions() {

@@ -19,7 +19,8 @@ sealed interface SnapshotContent {
   }
 
   static byte[] encode(long generation, Membership membership, byte[] state) {
-    return CODEC.encode(new Version1(generation, membership, state));
+    Version1 content = new Version1(generation, membership, state);
+    return state.length > 1 << 20 ? CODEC.encodeLargeValue(content) : CODEC.encode(content);
   }
 
   @Tag(1)

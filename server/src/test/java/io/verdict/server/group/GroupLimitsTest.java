@@ -5,7 +5,10 @@ import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.server.broker.KeyedLog;
+import io.verdict.server.broker.KeyedRecords;
 import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
 import io.verdict.server.kafka.common.MemoryBudget;
@@ -14,8 +17,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -24,12 +32,19 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +73,44 @@ class GroupLimitsTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(301);
     fixture.failOverCoordinator();
     assertThat(fixture.waitForStableOffset()).isEqualTo(301);
+  }
+
+  /** A measured offset takes about 450 bytes of heap, and three brokers have all 16 partitions. */
+  @Test
+  void derivesTheLimitFromTheHeapAndTheReplicasOfABroker() {
+    fixture.commitOffset(1);
+
+    createBudget(2L << 30).admitRecords(encodeOffsets(50_000));
+    assertThatThrownBy(() -> createBudget(2L << 30).admitRecords(encodeOffsets(100_000)))
+        .isInstanceOf(PolicyViolationException.class);
+    assertThatThrownBy(() -> createBudget(384 << 20).admitRecords(encodeOffsets(20_000)))
+        .hasMessageContaining("8388608 bytes, its share of the heap");
+  }
+
+  @Test
+  void refusesRetriablyWhileUncommittedOffsetsFillTheLimit() {
+    fixture.commitOffset(1);
+    OffsetsBudget budget = createBudget(384 << 20);
+    KeyedRecords.Size uncommitted = new KeyedRecords.Size(1_000, 4 << 20);
+
+    budget.reserveBatch(uncommitted);
+    assertThatThrownBy(() -> budget.admitRecords(encodeOffsets(1)))
+        .isInstanceOf(CoordinatorNotAvailableException.class);
+    budget.releaseBatch(uncommitted);
+    budget.admitRecords(encodeOffsets(1));
+  }
+
+  @Test
+  void chargesAJoinForTheHeapOfItsUnknownTopics() {
+    List<String> topics = IntStream.range(0, 10_000).mapToObj(Integer::toString).toList();
+    byte[] subscription =
+        Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(topics)));
+    JoinGroupRequestData join = new JoinGroupRequestData();
+    join.protocols().add(new JoinGroupRequestProtocol().setMetadata(subscription));
+    JoinBudget budget = new JoinBudget(fixture.clientLoop, () -> 1 << 20);
+
+    assertThat(budget.reserveMemory(join, subscription.length, Set.of())).isFalse();
+    assertThat(budget.reserveMemory(join, subscription.length, Set.copyOf(topics))).isTrue();
   }
 
   @Test
@@ -166,5 +219,21 @@ class GroupLimitsTest {
   private KeyedLog getKeyedLog() {
     return Objects.requireNonNull(
         fixture.getOffsetsPartition(fixture.findCoordinator()).getKeyedLog());
+  }
+
+  private OffsetsBudget createBudget(long maxHeapBytes) {
+    ClusterMetadata metadata =
+        fixture.getResources(fixture.findCoordinator()).getLoop(0).getMetadata();
+    HeapShare share =
+        new HeapShare(() -> metadata, OffsetsTopic.findPartition(metadata, GROUP), maxHeapBytes);
+    return new OffsetsBudget(getKeyedLog(), share::getLimitBytes);
+  }
+
+  private static List<OffsetsBudget.EncodedRecord> encodeOffsets(int count) {
+    CoordinatorRecord record =
+        CoordinatorRecord.record(
+            new OffsetCommitKey(), new ApiMessageAndVersion(new OffsetCommitValue(), (short) 4));
+    return Collections.nCopies(
+        count, new OffsetsBudget.EncodedRecord(record, new byte[30], new byte[40]));
   }
 }

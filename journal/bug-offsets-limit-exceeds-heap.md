@@ -1,0 +1,18 @@
+# Offsets below the documented limit exhausted the heap
+
+An independent tester committed offsets for ever more groups. Brokers exited at 2.1 million offsets with 1 GiB of heap, and at 4.6 million with 2 GiB.
+The limit was 32 MiB of encoded bytes in each of 16 partitions, or 8 million offsets, and an offset takes about 450 bytes of heap.
+
+`OffsetsBudget` estimates the heap of records and of the topics and partitions in them. `HeapShare` divides a third of the heap among a broker's
+replicas. Pending joins and the conflict tracker follow that share, and the tracker keeps hashes instead of names. One budget per node was rejected,
+because a leader does not know its followers' totals.
+
+Cost: three brokers with 2 GiB now admit about 1 million offsets. With 1 GiB the script was refused at 536,000. Offsets that exist can still be
+committed, and groups have a reserve for rebalances.
+
+State that already exceeds the heap must still be loaded. Of three brokers that 0.2 had filled with 1.1 million offsets at 512 MiB, two exited again
+with that heap. With 1 GiB the cluster was healthy, assigned partitions and refused new offsets. Avoiding that step needs followers that keep offsets
+on disk, which was not attempted.
+
+Tests: `GroupLimitsTest.derivesTheLimitFromTheHeapAndTheReplicasOfABroker`, `refusesRetriablyWhileUncommittedOffsetsFillTheLimit` and
+`chargesAJoinForTheHeapOfItsUnknownTopics`.
