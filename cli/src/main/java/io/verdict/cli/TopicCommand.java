@@ -148,6 +148,9 @@ final class TopicCommand {
               partition.leaderEpoch(),
               partition.hasQuorum() ? "yes" : "no",
               partition.replicaIds().stream().map(String::valueOf).collect(joining(","))));
+      if (!partition.addingReplicaIds().isEmpty()) {
+        text.append("  copying to ").append(partition.addingReplicaIds());
+      }
     }
     return text.toString();
   }

@@ -24,6 +24,8 @@ public record TopicDescription(
    * @param groupId the id of its replicated log
    * @param leaderId the leader's node id, or -1
    * @param hasQuorum whether a majority of its replicas is alive
+   * @param addingReplicaIds those of {@code replicaIds} that a requested reassignment is still
+   *     copying to
    */
   public record Partition(
       int partition,
@@ -31,7 +33,8 @@ public record TopicDescription(
       int leaderId,
       int leaderEpoch,
       List<Integer> replicaIds,
-      boolean hasQuorum) {}
+      boolean hasQuorum,
+      List<Integer> addingReplicaIds) {}
 
   static TopicDescription describeTopic(TopicMetadata topic, ClusterView view) {
     List<Partition> partitions = new ArrayList<>();
@@ -45,7 +48,8 @@ public record TopicDescription(
               partition.leaderId(),
               partition.leaderEpoch(),
               Arrays.stream(partition.replicaNodeIds()).boxed().toList(),
-              view.hasQuorum(groupId)));
+              view.hasQuorum(groupId),
+              view.getMetadata().getAddingReplicaIds(groupId)));
     }
     return new TopicDescription(
         topic.name(),

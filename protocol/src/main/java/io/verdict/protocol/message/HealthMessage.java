@@ -66,6 +66,8 @@ public sealed interface HealthMessage extends Message {
    * @param partitionIds the partitions in its metadata of {@code metadataVersion}, or null unless
    *     it is a controller
    * @param rackSharingCount how many of {@code partitionIds} use fewer racks than they could
+   * @param foreignNodeIds the nodes of another cluster that it has rejected recently
+   * @param unheardLeaderCount the elected groups of whose quorum it has no recent evidence
    */
   @Tag(11)
   record GroupStates(
@@ -74,7 +76,9 @@ public sealed interface HealthMessage extends Message {
       List<Integer> controllerIds,
       long metadataVersion,
       @Nullable List<Integer> partitionIds,
-      int rackSharingCount)
+      int rackSharingCount,
+      List<Integer> foreignNodeIds,
+      int unheardLeaderCount)
       implements HealthMessage {}
 
   /** A group that the sender leads with a quorum. */

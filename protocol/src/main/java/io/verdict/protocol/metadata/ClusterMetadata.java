@@ -2,6 +2,7 @@ package io.verdict.protocol.metadata;
 
 import io.verdict.protocol.timing.Timing;
 import java.util.Collection;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,14 @@ public interface ClusterMetadata {
   @Nullable PartitionMetadata getPartition(int groupId);
 
   Collection<PartitionMetadata> getPartitions();
+
+  /** Returns the replicas that a requested reassignment has added, until they are voters. */
+  List<Integer> getAddingReplicaIds(int groupId);
+
+  /** Returns whether a partition has replicas that are still to be added or removed. */
+  default boolean hasReassignment(PartitionMetadata partition) {
+    return partition.isReassigning() || !getAddingReplicaIds(partition.groupId()).isEmpty();
+  }
 
   /** Returns whether a requested rebalance is still moving replicas. */
   boolean isRebalancing();

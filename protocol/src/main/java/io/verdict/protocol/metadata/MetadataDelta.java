@@ -101,6 +101,15 @@ public record MetadataDelta(List<Change> changes) {
     }
   }
 
+  /** Sets the replicas that a reassignment has added to a partition, until they are voters. */
+  @Tag(16)
+  public record SetAddingReplicas(int groupId, List<Integer> nodeIds) implements Change {
+    @Override
+    public int getMinVersion() {
+      return Versions.V3;
+    }
+  }
+
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 

@@ -5,6 +5,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveBroker;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetAddingReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataDelta.SetClusterSettings;
 import io.verdict.protocol.metadata.MetadataDelta.SetLeader;
@@ -43,6 +44,7 @@ public final class MetadataImage implements ClusterMetadata {
   private final Map<String, TopicMetadata> topicsByName = new TreeMap<>();
   private final Map<UUID, TopicMetadata> topicsById = new HashMap<>();
   private final AccessMetadata access = new AccessMetadata();
+  private final Map<Integer, SetAddingReplicas> additions = new TreeMap<>();
   private Int2ObjectHashMap<PartitionMetadata> partitions = createPartitionMap();
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
@@ -82,6 +84,7 @@ public final class MetadataImage implements ClusterMetadata {
     partitions = createPartitionMap();
     brokers.clear();
     access.clear();
+    additions.clear();
     topicsByName.clear();
     topicsById.clear();
     impairments = List.of();
@@ -123,6 +126,7 @@ public final class MetadataImage implements ClusterMetadata {
       }
     }
     changes.addAll(values.toChanges());
+    changes.addAll(additions.values());
     access.appendSnapshot(changes);
     return new MetadataDelta(changes);
   }
@@ -138,6 +142,8 @@ public final class MetadataImage implements ClusterMetadata {
       removeTopic(remove.topicId(), changed);
     } else if (change instanceof SetReplicas set) {
       setReplicas(set, changed);
+    } else if (change instanceof SetAddingReplicas set) {
+      additions.compute(set.groupId(), (groupId, previous) -> set.nodeIds().isEmpty() ? null : set);
     } else if (change instanceof SetLeader set) {
       setLeader(set, changed, rerouted);
     } else if (change instanceof MetadataDelta.AccessChange accessChange) {
@@ -186,6 +192,7 @@ public final class MetadataImage implements ClusterMetadata {
     topicsByName.remove(topic.name());
     for (int groupId : topic.groupIds()) {
       partitions.remove(groupId);
+      additions.remove(groupId);
       changed.add(groupId);
     }
   }
@@ -302,6 +309,12 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public Collection<PartitionMetadata> getPartitions() {
     return Collections.unmodifiableCollection(partitions.values());
+  }
+
+  @Override
+  public List<Integer> getAddingReplicaIds(int groupId) {
+    SetAddingReplicas addition = additions.get(groupId);
+    return addition == null ? List.of() : addition.nodeIds();
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveBroker;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetAddingReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
@@ -221,9 +222,23 @@ final class AdminValidator {
       checkLimit(
           "replicas on broker " + nodeId, replicaCounts.get(nodeId) + 1L, MAX_REPLICAS_PER_BROKER);
     }
-    PartitionChanges changes = new PartitionChanges();
-    ReassignmentPlanner.setTargets(changes, partition, targetNodeIds);
-    return changes.toChanges();
+    PartitionChanges placement = new PartitionChanges();
+    ReassignmentPlanner.setTargets(placement, partition, targetNodeIds);
+    List<Change> changes = placement.toChanges();
+    if (metadata.getClusterVersion() >= Versions.V3) {
+      List<Integer> previousIds = metadata.getAddingReplicaIds(partition.groupId());
+      changes.add(
+          new SetAddingReplicas(
+              partition.groupId(),
+              Arrays.stream(targetNodeIds)
+                  .filter(
+                      nodeId ->
+                          previousIds.contains(nodeId)
+                              || !NodeIds.contains(partition.replicaNodeIds(), nodeId))
+                  .boxed()
+                  .toList()));
+    }
+    return changes;
   }
 
   private List<Change> recreatePartitions(List<Integer> groupIds) throws Rejection {

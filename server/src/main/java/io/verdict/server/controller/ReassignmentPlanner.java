@@ -5,9 +5,11 @@ import io.verdict.protocol.message.ControllerMessage.PartitionReport;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.SetAddingReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetRebalancing;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
@@ -72,7 +74,13 @@ final class ReassignmentPlanner {
       changes = planDrain(maxConcurrentCount - activeCount);
     }
     if (changes.isEmpty() && metadata.isRebalancing() && activeCount == 0) {
-      changes = planRebalance();
+      changes = new ArrayList<>(planRebalance());
+    }
+    for (PartitionMetadata partition : metadata.getPartitions()) {
+      if (!metadata.getAddingReplicaIds(partition.groupId()).isEmpty()
+          && hasReachedTarget(partition)) {
+        changes.add(new SetAddingReplicas(partition.groupId(), List.of()));
+      }
     }
     return changes;
   }

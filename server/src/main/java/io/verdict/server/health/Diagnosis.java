@@ -35,6 +35,7 @@ public final class Diagnosis {
     this.survey = survey;
     cluster = survey.cluster();
     checkControllers();
+    checkForeignNodes();
     checkControllerLists();
     checkPartitions();
     checkVersion();
@@ -96,6 +97,26 @@ public final class Diagnosis {
               Kind.NO_DISK_SPACE,
               null,
               "Commits are refused: the disks of controllers %s are full.".formatted(fullIds)));
+    }
+  }
+
+  /** With brokers of its own, the cluster is in use, and the other nodes are at fault. */
+  private void checkForeignNodes() {
+    List<Integer> nodeIds =
+        survey
+            .listGroupStates()
+            .flatMap(states -> states.foreignNodeIds().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (cluster.brokers().isEmpty() && !nodeIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.SECOND_CLUSTER,
+              null,
+              ("The controllers have no broker, and reject nodes %s, which belong to another cluster."
+                      + " Check whether the controllers started with empty data directories.")
+                  .formatted(nodeIds)));
     }
   }
 
@@ -169,6 +190,14 @@ public final class Diagnosis {
     }
     if (!isInContact(node.id())) {
       addNodeProblem(Kind.NODE_ISOLATED, node.id(), "answers, but the controllers do not hear it");
+    } else if (cluster.hasQuorum()
+        && node.groups() != null
+        && node.groups().unheardLeaderCount() > 0) {
+      addNodeProblem(
+          Kind.NODE_ISOLATED,
+          node.id(),
+          "does not hear the leaders of %d of the controllers' logs"
+              .formatted(node.groups().unheardLeaderCount()));
     }
     if (node.countUnderReplicatedGroups() > 0) {
       addNodeProblem(

@@ -19,6 +19,7 @@ import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.controller.RackSpread;
+import io.verdict.server.identity.ForeignNodes;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
@@ -26,9 +27,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Reports what the node's event loops observe, for the health check. */
-record HealthRequests(LoopQueries loops, LogStore logStore) {
+record HealthRequests(LoopQueries loops, LogStore logStore, ForeignNodes foreignNodes) {
   /** A younger transaction is ordinary work in progress. */
   private static final long MIN_BLOCKER_AGE_MILLIS = 1_000;
 
@@ -67,8 +69,9 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
       Connection connection, GetGroupStates request, List<List<LedGroup>> groupsByLoop) {
     LoopContext context = loops.context();
     ClusterMetadata metadata = context.cluster().getMetadata();
+    ClusterDescription description = Objects.requireNonNull(context.cluster().getDescription());
     List<Integer> controllerIds =
-        Objects.requireNonNull(context.cluster().getDescription()).controllers().stream()
+        description.controllers().stream()
             .map(ClusterDescription.Controller::nodeId)
             .sorted()
             .toList();
@@ -87,7 +90,12 @@ record HealthRequests(LoopQueries loops, LogStore logStore) {
                     metadata.getPartitions().stream()
                         .filter(new RackSpread(metadata)::usesTooFewRacks)
                         .count()
-                : 0));
+                : 0,
+            foreignNodes.listNodeIds(),
+            (int)
+                IntStream.rangeClosed(0, description.shardCount())
+                    .filter(groupId -> !context.cluster().hasQuorum(groupId))
+                    .count()));
   }
 
   private static void addCalls(LoopMetrics metrics, CallReport report) {

@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.message.TunnelMessage;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -18,6 +19,7 @@ import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.controller.Controller;
 import io.verdict.server.controller.DiscoveryHandler;
 import io.verdict.server.controller.LeadershipRegistry;
+import io.verdict.server.controller.MetadataRestore;
 import io.verdict.server.controller.PartitionReporter;
 import io.verdict.server.controller.ServiceReporter;
 import io.verdict.server.coordinator.Coordinator;
@@ -26,6 +28,7 @@ import io.verdict.server.coordinator.RestorePoint;
 import io.verdict.server.gateway.Gateway;
 import io.verdict.server.group.GroupNode;
 import io.verdict.server.identity.DataDirectory;
+import io.verdict.server.identity.ForeignNodes;
 import io.verdict.server.identity.RestoreMarker;
 import io.verdict.server.identity.RollbackReporter;
 import io.verdict.server.identity.StartupCheck;
@@ -65,6 +68,7 @@ public final class Node {
   private final LoopWatchdog loopWatchdog;
   private final DataDirectory directory;
   private final WitnessStore witnesses;
+  private final ForeignNodes foreignNodes;
   private final Worker identityWorker;
   private final LeadershipRegistry leaderships;
   private final BrokerNode brokerNode;
@@ -87,6 +91,8 @@ public final class Node {
     this.accessPolicy = accessPolicy;
     loops = environment.network().getLoops();
     loopWatchdog = new LoopWatchdog(loops);
+    foreignNodes = new ForeignNodes(loops.get(0), new NodeTiming(config.timing()));
+    environment.network().setForeignNodeListener(foreignNodes::recordContact);
     directory =
         new DataDirectory(
             environment.disk(),
@@ -257,11 +263,12 @@ public final class Node {
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
     new RollbackReporter(context, directory, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
-    new HealthRequests(loopQueries, logStore).registerHandlers();
+    new HealthRequests(loopQueries, logStore, foreignNodes).registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
 
     raft.setLostDirectoryListener(witness::retireDirectory);
     raft.setOtherLoopStallSource(() -> loopWatchdog.getStallNanos(loopIndex));
+    raft.setTargetAgreement(new ControllerAgreement(context)::hasSameControllers);
     Controller controller = null;
     Coordinator coordinator = null;
     if (config.roles().contains(Role.CONTROLLER)) {
@@ -291,6 +298,13 @@ public final class Node {
               leaderships.createListener(loop),
               lossPolicy,
               components.coordinator());
+    }
+    RestoreMarker marker = directory.getRestoreMarker();
+    if (controller != null && marker != null) {
+      controller.setRestore(
+          new MetadataRestore(
+              marker.backupWallClockMillis(),
+              marker.lastTerms().getOrDefault(GroupIds.METADATA, 0L)));
     }
     Broker broker = null;
     BrokerRegistration registration = null;

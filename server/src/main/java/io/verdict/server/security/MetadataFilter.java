@@ -5,6 +5,7 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.AccessChange;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetAddingReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetLeader;
 import io.verdict.protocol.metadata.MetadataDelta.SetReplicas;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
@@ -79,7 +80,7 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
                 set.leaderId(),
                 set.incarnationId()));
       }
-    } else {
+    } else if (!(change instanceof SetAddingReplicas set) || isVisible(set.groupId())) {
       changes.add(change);
     }
   }

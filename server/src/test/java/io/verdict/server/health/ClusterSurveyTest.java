@@ -47,7 +47,7 @@ class ClusterSurveyTest {
             11,
             createStatus(11, 0),
             null,
-            new GroupStates(0, List.of(), List.of(1, 2), 1, null, 0));
+            new GroupStates(0, List.of(), List.of(1, 2), 1, null, 0, List.of(), 0));
 
     assertThat(
             new Diagnosis(
@@ -56,6 +56,26 @@ class ClusterSurveyTest {
         .extracting(Problem::message)
         .containsExactly(
             "The setting controllers differs: nodes [1] list [1]; nodes [11] list [1, 2].");
+  }
+
+  @Test
+  void newPartitionHidesNoOfflineOne() {
+    assertThat(createSurvey(2, createNode(1), createNode(11, 256, 258)).countOfflinePartitions())
+        .isOne();
+  }
+
+  @Test
+  void reportsNodeThatDoesNotHearALeader() {
+    ClusterSurvey.Node node =
+        new ClusterSurvey.Node(
+            1,
+            createStatus(1, 0),
+            null,
+            new GroupStates(0, List.of(), List.of(1), 1, null, 0, List.of(), 1));
+
+    assertThat(new Diagnosis(createSurvey(0, node)).getProblems())
+        .extracting(Problem::kind)
+        .contains(Problem.Kind.NODE_ISOLATED);
   }
 
   private static ClusterSurvey createSurvey(
@@ -84,7 +104,8 @@ class ClusterSurveyTest {
         nodeId,
         createStatus(nodeId, groups.size()),
         null,
-        new GroupStates(0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null, 0));
+        new GroupStates(
+            0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null, 0, List.of(), 0));
   }
 
   private static ClusterSurvey.Node createOlderController(int ledGroupCount) {

@@ -55,7 +55,7 @@ final class AlterPartitionReassignmentsHandler
 
   private static ApiError refuseCancellation(ClusterMetadata metadata, PartitionKey key) {
     PartitionMetadata partition = metadata.getPartition(key.findGroupId(metadata));
-    return partition != null && !partition.isReassigning()
+    return partition != null && !metadata.hasReassignment(partition)
         ? new ApiError(Errors.NO_REASSIGNMENT_IN_PROGRESS)
         : new ApiError(
             Errors.INVALID_REQUEST,

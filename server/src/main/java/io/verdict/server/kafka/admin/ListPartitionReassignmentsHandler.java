@@ -18,7 +18,7 @@ import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingPartitionReassignment;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData.OngoingTopicReassignment;
 
-/** Lists the partitions that have replicas to remove. Metadata does not tell which were added. */
+/** Lists the partitions that have replicas to add or to remove. */
 final class ListPartitionReassignmentsHandler
     implements ApiHandler<ListPartitionReassignmentsRequestData> {
   private final KafkaLoop loop;
@@ -44,9 +44,13 @@ final class ListPartitionReassignmentsHandler
       OngoingTopicReassignment result = new OngoingTopicReassignment().setName(topic.name());
       for (int groupId : topic.groupIds()) {
         PartitionMetadata partition = Objects.requireNonNull(metadata.getPartition(groupId));
-        if (partition.isReassigning()
+        if (metadata.hasReassignment(partition)
             && (data.topics() == null || requestedGroupIds.contains(groupId))) {
-          result.partitions().add(describeReassignment(partition));
+          result
+              .partitions()
+              .add(
+                  describeReassignment(partition)
+                      .setAddingReplicas(metadata.getAddingReplicaIds(groupId)));
         }
       }
       if (!result.partitions().isEmpty()) {

@@ -1,0 +1,51 @@
+package io.verdict.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Kafka's clients ignore a leader whose epoch is below one that they have seen. */
+class RestoredMetadataTest {
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+
+  @Test
+  void eachRestorePassesTheLostEpochsAndGroupIdsOnce() throws IOException {
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, new OutcomeClients(scenario).getNow());
+    for (int count = 0; count < 3; count++) {
+      restartNodes();
+    }
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      int lostEpoch = getLeaderEpoch();
+      int lostNextGroupId = getMetadata().getNextGroupId();
+      scenario.runFor(Duration.ofSeconds(10));
+      backup.replaceDisks(scenario.cluster.nodes);
+      restartNodes();
+      int restoredEpoch = getLeaderEpoch();
+      assertThat(restoredEpoch).isGreaterThan(lostEpoch);
+      assertThat(getMetadata().getNextGroupId()).isGreaterThan(lostNextGroupId);
+
+      restartNodes();
+      assertThat(getLeaderEpoch()).isBetween(restoredEpoch, restoredEpoch + 10);
+    }
+  }
+
+  private void restartNodes() {
+    scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+  }
+
+  private int getLeaderEpoch() {
+    return requireNonNull(getMetadata().getPartition(GroupIds.FIRST_PARTITION)).leaderEpoch();
+  }
+
+  private ClusterMetadata getMetadata() {
+    return scenario.cluster.controllers.get(0).getLoops().get(0).context().cluster().getMetadata();
+  }
+}
