@@ -134,7 +134,9 @@ final class AdminCalls {
         "the controllers",
         () ->
             loop.getMonotonicNanos() >= deadlineNanos
-                || (view.getMetadata().getVersion() > 0 && getClusterStatus().hasQuorum()),
+                || (view.getMetadata().getVersion() > 0
+                    && view.isMetadataCaughtUp()
+                    && getClusterStatus().hasQuorum()),
         () -> call.complete(getClusterStatus()));
   }
 
@@ -294,7 +296,13 @@ final class AdminCalls {
   }
 
   void listOpenTransactions(Call<List<OpenTransaction>> call) {
-    call.runWithMetadata(() -> requestOpenTransactions(call, call::complete));
+    // Transactions stay open while there is no quorum, so any list of brokers must then suffice.
+    long deadlineNanos =
+        loop.getMonotonicNanos() + new ClientTiming(view.getTiming()).getControllerSilenceNanos();
+    call.runWhen(
+        "the controllers",
+        () -> view.isMetadataCaughtUp() || loop.getMonotonicNanos() >= deadlineNanos,
+        () -> call.runWithMetadata(() -> requestOpenTransactions(call, call::complete)));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -13,10 +14,9 @@ import java.util.Map;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** After a restart of all nodes, the metadata is a checkpoint's until a leader is elected. */
+/** A controller that was restarted or is cut off publishes outdated metadata. */
 class StaleMetadataTest {
   private static final String TOPIC = "recent";
 
@@ -24,8 +24,7 @@ class StaleMetadataTest {
   private final SimulatedNode broker = scenario.cluster.brokers.get(0);
   private final List<MetadataUpdate> updates = new ArrayList<>();
 
-  @BeforeEach
-  void restartWithoutAQuorum() {
+  private void restartWithoutAQuorum() {
     scenario.runFor(ofSeconds(35));
     scenario.performOperation(new AdminOperation.CreateTopic(TOPIC, 1, 3, Map.of()));
     scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
@@ -46,6 +45,7 @@ class StaleMetadataTest {
 
   @Test
   void kafkaClientIsDisconnectedUntilTheMetadataIsCurrent() {
+    restartWithoutAQuorum();
     var client = new BlockingKafkaClient(scenario, /* isJava= */ true);
     var request =
         new MetadataRequestData()
@@ -58,6 +58,7 @@ class StaleMetadataTest {
 
   @Test
   void adminClientWaitsForCurrentMetadata() {
+    restartWithoutAQuorum();
     var topics = scenario.simulation.workload.resolvers.get(0).admin.listTopicsAsync();
     scenario.runFor(ofSeconds(1));
     restoreQuorum();
@@ -67,6 +68,7 @@ class StaleMetadataTest {
 
   @Test
   void gatewayGivesProducersOnlyCurrentMetadata() {
+    restartWithoutAQuorum();
     updates.clear();
     SimulatedProducer producer =
         new SimulatedProducer(
@@ -80,6 +82,23 @@ class StaleMetadataTest {
 
     restoreQuorum();
     assertThat(producer.isOpen()).isTrue();
+  }
+
+  @Test
+  void newAdminClientDoesNotAnswerFromAControllerThatIsCutOff() {
+    SimulatedNode isolated = scenario.cluster.findLeader(GroupIds.METADATA);
+    scenario.cluster.nodes.stream()
+        .filter(node -> !node.equals(isolated))
+        .forEach(node -> scenario.network.blockLink(node.getHost(), isolated.getHost()));
+    scenario.runFor(ofSeconds(5));
+    scenario.performOperation(new AdminOperation.CreateTopic(TOPIC, 1, 3, Map.of()));
+
+    for (int index = 0; index < 20; index++) {
+      var topics =
+          new Resolver(scenario.context, scenario.cluster, "admin" + index).admin.listTopicsAsync();
+      scenario.waitUntil(ofSeconds(5), topics::isDone);
+      assertThat(topics.join()).contains(TOPIC);
+    }
   }
 
   private void restoreQuorum() {

@@ -316,7 +316,8 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
             Math.max(
                 leader.quorumExpiryNanos,
                 lastContactNanos - ageNanos + getTiming().getQuorumEvidenceNanos());
-        if (leadership.groupId() == GroupIds.METADATA) {
+        if (leadership.groupId() == GroupIds.METADATA
+            && ageNanos < getTiming().getQuorumEvidenceNanos()) {
           // The announced age is rounded down to milliseconds.
           confirmations.recordAnnouncement(
               announcement.metadataVersion(), pollNanos - ageNanos - MILLISECONDS.toNanos(1));

@@ -90,7 +90,8 @@ public final class ServerProcess {
               .thenAccept(
                   loops ->
                       authenticator.setMetadata(
-                          loops.stream().map(loop -> loop.context().cluster()).toList()));
+                          loops.stream().map(loop -> loop.context().cluster()).toList(),
+                          loops.get(0).context().loop()));
     }
     Worker reserveWorker = environment.workers().createWorker("reserve");
     Runnable renewReserve = () -> reserveWorker.submit(() -> SpaceReserve.renewIfPossible(disk));
