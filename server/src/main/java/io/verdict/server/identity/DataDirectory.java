@@ -115,6 +115,17 @@ public final class DataDirectory {
         && !containsPosition(new Evidence(otherIncarnationId, 0));
   }
 
+  /** Records that the shards have declared the loss of a run, so that it causes no second one. */
+  synchronized void recordLostRun(long lostIncarnationId) throws IOException {
+    if (hasLostRun(lostIncarnationId)) {
+      try {
+        writeIdentity(identity.addLostRuns(Set.of(lostIncarnationId)));
+      } catch (Disk.DiskFullException exception) {
+        LOG.warn("Cannot record a lost run: {}", exception.getMessage());
+      }
+    }
+  }
+
   boolean containsPosition(Evidence evidence) {
     return identity.containsPosition(evidence);
   }
@@ -181,7 +192,8 @@ public final class DataDirectory {
     }
     writeIdentity(
         new DirectoryIdentity(
-            identity.nodeId(), createDirectoryId(), identity.founding(), Map.of(), false));
+                identity.nodeId(), createDirectoryId(), identity.founding(), Map.of(), false)
+            .addLostRuns(identity.endPositions().keySet()));
   }
 
   private long createDirectoryId() {

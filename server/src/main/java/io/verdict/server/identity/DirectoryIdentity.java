@@ -5,6 +5,7 @@ import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,13 @@ record DirectoryIdentity(
   DirectoryIdentity startRun(long incarnationId, long recoveredPosition) {
     Map<Long, Long> positions = new LinkedHashMap<>(endRun(recoveredPosition).endPositions);
     positions.put(incarnationId, RUNNING);
+    return new DirectoryIdentity(nodeId, directoryId, founding, positions, suspect);
+  }
+
+  /** Adds runs whose loss is accounted for. None of their writes counts as contained. */
+  DirectoryIdentity addLostRuns(Set<Long> incarnationIds) {
+    Map<Long, Long> positions = new LinkedHashMap<>(endPositions);
+    incarnationIds.forEach(id -> positions.putIfAbsent(id, 0L));
     return new DirectoryIdentity(nodeId, directoryId, founding, positions, suspect);
   }
 

@@ -11,6 +11,7 @@ import io.verdict.protocol.message.LossMessage.RunsConfirmed;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
+import io.verdict.runtime.Worker;
 import io.verdict.server.runtime.LoopContext;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,6 +30,7 @@ public final class RollbackReporter {
 
   private final ClusterView cluster;
   private final DataDirectory directory;
+  private final Worker worker;
   private final int shardCount;
   private final Set<RollbackHandled> responses = new HashSet<>();
 
@@ -40,8 +42,10 @@ public final class RollbackReporter {
    */
   private final Map<Integer, NodeIdentity> controllerRuns = new TreeMap<>();
 
-  /** Starts on the calling loop. */
-  public RollbackReporter(LoopContext context, DataDirectory directory, int shardCount) {
+  /** Starts on the calling loop; {@code worker} is the one that writes the identity file. */
+  public RollbackReporter(
+      LoopContext context, DataDirectory directory, Worker worker, int shardCount) {
+    this.worker = worker;
     this.cluster = context.cluster();
     this.directory = directory;
     this.shardCount = shardCount;
@@ -102,6 +106,9 @@ public final class RollbackReporter {
         leader.send(new ReportRollback(shard, run));
         isHandled = false;
       }
+    }
+    if (isHandled) {
+      worker.submit(() -> directory.recordLostRun(run.incarnationId()));
     }
     return isHandled;
   }

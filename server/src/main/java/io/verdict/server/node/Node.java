@@ -261,7 +261,7 @@ public final class Node {
     new NodeRequests(context, loopQueries, environment.cpuNanos()).registerHandlers();
     Witness witness =
         new Witness(context, directory, witnesses, identityWorker, config.advertisedListener());
-    new RollbackReporter(context, directory, founding.shardCount());
+    new RollbackReporter(context, directory, identityWorker, founding.shardCount());
     LogStore logStore = directory.getStorage().getLogStore(loopIndex);
     new HealthRequests(loopQueries, logStore, foreignNodes).registerHandlers();
     RaftHost raft = new RaftHost(context, logStore, witness, components.raft());
