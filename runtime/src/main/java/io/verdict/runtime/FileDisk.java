@@ -1,5 +1,6 @@
 package io.verdict.runtime;
 
+import static io.verdict.runtime.DiskSpace.classifyFailure;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -108,8 +109,12 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
     Path target = resolvePath(targetPath);
-    MoreFiles.createParentDirectories(target);
-    Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      MoreFiles.createParentDirectories(target);
+      Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      throw classifyFailure(target, failure);
+    }
   }
 
   @Override
@@ -159,15 +164,6 @@ public final class FileDisk implements Disk, Closeable {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
       channel.force(true);
     }
-  }
-
-  /** The JDK reports ENOSPC and EDQUOT only in the message. */
-  private static IOException classifyFailure(Path file, IOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    if (message.endsWith("No space left on device") || message.endsWith("quota exceeded")) {
-      return new DiskFullException("Cannot write " + file + ": " + message);
-    }
-    return failure;
   }
 
   record ChannelFile(Path path, FileChannel channel) implements File {

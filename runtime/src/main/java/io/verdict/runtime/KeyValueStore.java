@@ -25,7 +25,8 @@ public interface KeyValueStore {
 
   /**
    * Writes at least one entry, in ascending order. Reads may miss them until {@link
-   * #completeImport}.
+   * #completeImport}. If either method runs out of space, it may discard all entries since the last
+   * completed import.
    */
   default void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
     putEntries(tableId, sortedEntries);
@@ -80,6 +81,8 @@ public interface KeyValueStore {
     /**
      * Makes a checkpoint the contents of a store without unflushed writes. A crash may empty it.
      * The former files end up beside {@code checkpointDirectory}.
+     *
+     * @throws CorruptStoreException if the checkpoint is damaged; the store is then unchanged
      */
     void replaceFiles(Path checkpointDirectory) throws IOException;
   }

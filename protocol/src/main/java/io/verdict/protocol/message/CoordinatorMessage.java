@@ -437,4 +437,13 @@ public sealed interface CoordinatorMessage extends Message {
   @Tag(32)
   record RelayedStatus(long requesterId, TransactionStatus status)
       implements CoordinatorMessage, NodeOnly {}
+
+  /** Sent to a shard's leader by a follower without space for entries, from wire version 3. */
+  @Tag(120)
+  record GetKeyHorizon(int shard, long term) implements CoordinatorMessage, NodeOnly {}
+
+  /** Answers {@link GetKeyHorizon} with its {@code term}, and a horizon that is committed. */
+  @Tag(121)
+  record CommittedKeyHorizon(int shard, long term, long keyHorizonMillis)
+      implements CoordinatorMessage, NodeOnly {}
 }

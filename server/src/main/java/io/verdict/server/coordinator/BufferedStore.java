@@ -1,15 +1,14 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.runtime.DiskSpace.retryUntilWritten;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.runtime.Disk.DiskFullException;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.KeyValueStore.Entry;
-import io.verdict.runtime.Worker;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BufferedStore implements KeyValueStore {
   private static final Logger LOG = LoggerFactory.getLogger(BufferedStore.class);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
   private final KeyValueStore store;
   private final Object flushLock = new Object();
@@ -142,7 +140,7 @@ final class BufferedStore implements KeyValueStore {
     return lowest;
   }
 
-  private static int getSizeBytes(Entry entry) {
+  static int getSizeBytes(Entry entry) {
     return entry.key().length + entry.value().length;
   }
 
@@ -225,16 +223,5 @@ final class BufferedStore implements KeyValueStore {
     flushingBuffers = activeBuffers;
     activeBuffers = new TreeMap<>();
     return new TreeMap<>(flushingBuffers);
-  }
-
-  private static void retryUntilWritten(Worker.Task write) throws IOException {
-    while (true) {
-      try {
-        write.run();
-        return;
-      } catch (DiskFullException full) {
-        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-      }
-    }
   }
 }

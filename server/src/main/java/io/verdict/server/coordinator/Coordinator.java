@@ -13,6 +13,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
@@ -20,6 +21,7 @@ import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
 import io.verdict.protocol.message.CoordinatorMessage.Forwardable;
 import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
@@ -246,6 +248,14 @@ public final class Coordinator {
   }
 
   private void registerKeyHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        GetKeyHorizon.class,
+        (connection, message) ->
+            runOnShard(message.shard(), shard -> shard.reportKeyHorizon(connection, message)));
+    dispatcher.register(
+        CommittedKeyHorizon.class,
+        (connection, message) ->
+            runOnShard(message.shard(), shard -> shard.dropExpiredKeys(message)));
     dispatcher.register(
         LookupKey.class,
         (connection, message) ->

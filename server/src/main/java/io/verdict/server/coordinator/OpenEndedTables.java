@@ -22,14 +22,13 @@ final class OpenEndedTables {
   /** Above every log time, so that no release mistakes such a table for an expired generation. */
   static final long FIRST_TABLE_ID = 1L << 62;
 
-  private static final long INTERVAL_MILLIS = 10_000;
+  static final long INTERVAL_MILLIS = 10_000;
 
   private final KeyValueStore store;
   private final byte[] timestampPrefix;
   private final long minTableBytes;
   private long currentTableId;
   private long currentIntervalEndMillis;
-  private long nextExpiryHorizonMillis = 1;
 
   /** {@code timestampPrefix} sorts before every key. */
   OpenEndedTables(KeyValueStore store, byte[] timestampPrefix, long minTableBytes) {
@@ -46,19 +45,25 @@ final class OpenEndedTables {
   long prepareTable(long logTimeMillis) throws IOException {
     if (logTimeMillis >= currentIntervalEndMillis) {
       selectTable();
-      currentIntervalEndMillis = (logTimeMillis / INTERVAL_MILLIS + 1) * INTERVAL_MILLIS;
-      byte[] key = Bytes.concat(timestampPrefix, Longs.toByteArray(~currentIntervalEndMillis));
-      store.putEntries(currentTableId, List.of(new KeyValueStore.Entry(key, new byte[0])));
+      currentIntervalEndMillis = getIntervalEnd(logTimeMillis);
+      putTimestamp(store, timestampPrefix, currentTableId, currentIntervalEndMillis);
     }
     return currentTableId;
   }
 
+  static long getIntervalEnd(long logTimeMillis) {
+    return (logTimeMillis / INTERVAL_MILLIS + 1) * INTERVAL_MILLIS;
+  }
+
+  static void putTimestamp(
+      KeyValueStore store, byte[] timestampPrefix, long tableId, long endMillis)
+      throws IOException {
+    byte[] key = Bytes.concat(timestampPrefix, Longs.toByteArray(~endMillis));
+    store.putEntries(tableId, List.of(new KeyValueStore.Entry(key, new byte[0])));
+  }
+
   /** Drops the tables whose keys all committed before {@code keyHorizonMillis}. */
   void dropExpiredTables(long keyHorizonMillis) throws IOException {
-    if (keyHorizonMillis < nextExpiryHorizonMillis) {
-      return;
-    }
-    nextExpiryHorizonMillis = keyHorizonMillis + INTERVAL_MILLIS;
     for (long tableId : listTableIds()) {
       if (readEndMillis(store, timestampPrefix, tableId) <= keyHorizonMillis) {
         store.dropTable(tableId);

@@ -1,23 +1,22 @@
 package io.verdict.server.coordinator;
 
+import static io.verdict.server.coordinator.RocksDbDirectory.syncDirectory;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.DiskSpace;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.KeyValueStore.CorruptStoreException;
 import io.verdict.runtime.KeyValueStore.Entry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -42,7 +41,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,18 +51,21 @@ import org.slf4j.LoggerFactory;
  */
 final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
-  private static final Duration DISK_SPACE_POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Opening, and each change to the set of tables, writes the manifest and an options file. */
   private static final long METADATA_SPACE_BYTES = 1L << 20;
 
-  /** Above a full write buffer, and below the free space that the node's storage keeps. */
+  /** Above a full write buffer, so that with this much space a flush need not be measured. */
   private static final long FLUSH_SPACE_BYTES = 128L << 20;
+
+  /** Exceeds an entry's lengths, sequence number and share of the filter and the index. */
+  private static final int ENTRY_OVERHEAD_BYTES = 16;
 
   private static final int WRITE_BATCH_SIZE = 1_024;
   private static final long READAHEAD_BYTES = 128 << 10;
 
   private final Path directory;
+  private final RocksDbDirectory databaseDirectory;
   private final ColumnFamilyOptions tableOptions;
   private final DBOptions databaseOptions;
   private final Executor lookupThreads;
@@ -77,6 +78,14 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   /** Operations share it; releasing native handles excludes them. */
   private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
+  /** Serializes the uses of the ingestion path. It is acquired before {@link #handleLock}. */
+  private final Object ingestionLock = new Object();
+
+  /** After a failed write, RocksDB refuses new files until it is reopened. */
+  private volatile boolean needsReopen;
+
+  private volatile boolean isReadOnly;
+  private volatile boolean isWaitingForSpace;
   private volatile RocksDB database;
   private boolean closed;
 
@@ -96,6 +105,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
     this.databaseOptions = databaseOptions;
     this.tableOptions = tableOptions;
     this.lookupThreads = lookupThreads;
+    databaseDirectory = new RocksDbDirectory(directory, databaseOptions, tableOptions);
     importer =
         new RocksDbImporter(
             directory.resolve("import"),
@@ -106,45 +116,37 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
             directory.resolve("flush"),
             new Options(databaseOptions, flushOptions),
             (tableId, file) -> ingestFile(tableId, loadIntoPageCache(file)));
-    createDurableDirectory(directory.toAbsolutePath());
-    waitForDiskSpace(METADATA_SPACE_BYTES);
-    database = runLocked(handleLock.writeLock(), this::openDatabase);
+    if (!databaseDirectory.hasDatabase()) {
+      DiskSpace.retryUntilWritten(
+          () -> {
+            RocksDbDirectory.createDurableDirectory(directory.toAbsolutePath());
+            checkSpaceToOpen();
+          });
+    }
+    database = openDatabase();
   }
 
-  private RocksDB openDatabase() throws RocksDBException {
-    try (Options options = new Options()) {
-      List<byte[]> names =
-          Files.exists(directory.resolve("CURRENT"))
-              ? RocksDB.listColumnFamilies(options, directory.toString())
-              : List.of();
-      if (names.isEmpty()) {
-        names = List.of(RocksDB.DEFAULT_COLUMN_FAMILY);
+  /** Falls back to a read-only database if there is no space, so that reads continue. */
+  private RocksDB openDatabase() throws IOException {
+    RocksDbDirectory.OpenDatabase opened;
+    try {
+      checkSpaceToOpen();
+      opened = databaseDirectory.openDatabase(false);
+      isReadOnly = false;
+    } catch (DiskFullException full) {
+      if (!databaseDirectory.hasDatabase()) {
+        throw full;
       }
-      List<ColumnFamilyDescriptor> descriptors =
-          names.stream().map(name -> new ColumnFamilyDescriptor(name, tableOptions)).toList();
-      RocksDB opened = RocksDB.open(databaseOptions, directory.toString(), descriptors, handles);
-      for (int index = 0; index < names.size(); index++) {
-        if (!Arrays.equals(names.get(index), RocksDB.DEFAULT_COLUMN_FAMILY)) {
-          tables.put(Long.valueOf(new String(names.get(index), UTF_8)), handles.get(index));
-        }
-      }
-      return opened;
+      LOG.warn("Opening {} read-only until space returns: {}", directory, full.getMessage());
+      opened = databaseDirectory.openDatabase(true);
+      isReadOnly = true;
     }
-  }
-
-  private static void createDurableDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Path parent = requireNonNull(directory.getParent());
-      createDurableDirectory(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    needsReopen = isReadOnly;
+    handles.addAll(opened.handles());
+    tables.putAll(opened.tables());
+    tables.keySet().retainAll(opened.tables().keySet());
+    closed = false;
+    return opened.database();
   }
 
   @Override
@@ -165,17 +167,16 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   /** Requires ascending {@code entries} and one caller at a time. They are durable on return. */
   @Override
   public void putEntries(long tableId, Iterable<Entry> entries) throws IOException {
-    waitForDiskSpace(FLUSH_SPACE_BYTES);
-    try {
-      for (List<Entry> batch : Iterables.partition(entries, WRITE_BATCH_SIZE)) {
-        flushImporter.addEntries(tableId, batch);
-      }
-      flushImporter.finishFiles();
-    } catch (RocksDBException failure) {
-      throw translateFailure(failure);
-    } finally {
-      flushImporter.discardFiles();
-    }
+    runImporter(
+        flushImporter,
+        () -> {
+          checkSpaceForEntries(entries);
+          for (List<Entry> batch : Iterables.partition(entries, WRITE_BATCH_SIZE)) {
+            flushImporter.addEntries(tableId, batch);
+          }
+          flushImporter.finishFiles();
+          return true;
+        });
   }
 
   /** RocksDB evicts a file that it writes for ingestion, but every lookup needs its filter. */
@@ -186,31 +187,52 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
 
   @Override
   public void importEntries(long tableId, List<Entry> sortedEntries) throws IOException {
-    waitForDiskSpace(FLUSH_SPACE_BYTES);
-    try {
-      importer.addEntries(tableId, sortedEntries);
-    } catch (RocksDBException failure) {
-      throw translateFailure(failure);
-    }
+    runImporter(
+        importer,
+        () -> {
+          checkSpaceForEntries(sortedEntries);
+          importer.addEntries(tableId, sortedEntries);
+          return true;
+        });
   }
 
   @Override
   public void completeImport() throws IOException {
-    waitForDiskSpace(FLUSH_SPACE_BYTES);
+    runImporter(
+        importer,
+        () -> {
+          importer.finishFiles();
+          return true;
+        });
+  }
+
+  /** A file cannot be continued after a failed write, so a failure discards the open files. */
+  private void runImporter(RocksDbImporter target, Operation<Boolean> operation)
+      throws IOException {
     try {
-      importer.finishFiles();
-    } catch (RocksDBException failure) {
-      throw translateFailure(failure);
+      runTranslated(operation);
+      isWaitingForSpace = false;
+    } catch (IOException failure) {
+      target.discardFiles();
+      if (failure instanceof DiskFullException && !isWaitingForSpace) {
+        isWaitingForSpace = true;
+        LOG.warn("Waiting for disk space: {}", failure.getMessage());
+      }
+      throw failure;
     }
   }
 
   private void ingestFile(long tableId, Path file) throws IOException {
-    try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
-      runWrite(
-          () -> {
-            database.ingestExternalFile(openTable(tableId), List.of(file.toString()), options);
-            return true;
-          });
+    synchronized (ingestionLock) {
+      try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
+        runWrite(
+            () -> {
+              ColumnFamilyHandle table = openTable(tableId);
+              Path source = Files.move(file, databaseDirectory.getIngestionPath(), ATOMIC_MOVE);
+              database.ingestExternalFile(table, List.of(source.toString()), options);
+              return true;
+            });
+      }
     }
   }
 
@@ -282,8 +304,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
 
   @Override
   public void sealTable(long tableId) throws IOException {
-    runLocked(
-        handleLock.readLock(),
+    runWrite(
         () -> {
           checkMetadataSpace();
           database.setOptions(
@@ -296,19 +317,35 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   @Override
   @SuppressWarnings("ReferenceEquality") // A handle's equals is a native call that compares names.
   public void dropTable(long tableId) throws IOException {
+    if (isReadOnly) {
+      reopenIfNeeded();
+    }
     runLocked(
         handleLock.writeLock(),
         () -> {
           ColumnFamilyHandle table = tables.get(tableId);
           if (table != null) {
             checkMetadataSpace();
-            database.dropColumnFamily(table);
+            dropColumnFamily(table);
             tables.remove(tableId);
             handles.removeIf(handle -> handle == table);
             table.close();
           }
           return true;
         });
+  }
+
+  private void dropColumnFamily(ColumnFamilyHandle table) throws RocksDBException {
+    try {
+      database.dropColumnFamily(table);
+    } catch (RocksDBException failure) {
+      needsReopen = true;
+      // The options file is written after the drop is durable, and is never read.
+      if (!DiskSpace.isNoSpaceError(failure)
+          || !String.valueOf(failure.getMessage()).contains("Unable to persist options")) {
+        throw failure;
+      }
+    }
   }
 
   @Override
@@ -380,6 +417,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
 
   @Override
   public void replaceFiles(Path checkpointDirectory) throws IOException {
+    new RocksDbDirectory(checkpointDirectory, databaseOptions, tableOptions).verifyCheckpoint();
     importer.discardFiles();
     syncDirectory(checkpointDirectory);
     // A store whose deletion was interrupted would be corrupt, so it is moved first.
@@ -393,36 +431,45 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
           Files.move(checkpointDirectory, directory);
           syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
           database = openDatabase();
-          closed = false;
           return true;
         });
   }
 
-  /** Runs {@code operation}, and once more in a reopened database if space has returned. */
   private void runWrite(Operation<Boolean> operation) throws IOException {
-    RocksDB failed = database;
+    reopenIfNeeded();
     try {
       runLocked(handleLock.readLock(), operation);
-    } catch (DiskFullException full) {
-      if (getUsableBytes() < FLUSH_SPACE_BYTES) {
-        throw full;
-      }
-      runLocked(handleLock.writeLock(), () -> database.equals(failed) && reopenDatabase());
-      runLocked(handleLock.readLock(), operation);
+    } catch (IOException failure) {
+      needsReopen = true;
+      throw failure;
     }
   }
 
-  /** After running out of space, RocksDB refuses new files until it is reopened. */
-  private boolean reopenDatabase() throws IOException {
-    LOG.warn("Reopening {}, which ran out of disk space", directory);
-    closeDatabase();
-    try {
-      database = openDatabase();
-    } catch (RocksDBException failure) {
-      throw new IOException("Cannot reopen the key-value store " + directory, failure);
+  private void reopenIfNeeded() throws IOException {
+    if (needsReopen) {
+      runLocked(handleLock.writeLock(), () -> needsReopen && reopenDatabase());
     }
-    closed = false;
+  }
+
+  private boolean reopenDatabase() throws IOException {
+    checkSpaceToOpen();
+    LOG.warn("Reopening {} after a failed write", directory);
+    closeDatabase();
+    database = openDatabase();
     return true;
+  }
+
+  /** Makes the running compactions end early. Later writes fail. */
+  void cancelBackgroundWork() {
+    if (handleLock.readLock().tryLock()) {
+      try {
+        if (!closed) {
+          database.cancelAllBackgroundWork(false);
+        }
+      } finally {
+        handleLock.readLock().unlock();
+      }
+    }
   }
 
   private void closeDatabase() {
@@ -445,23 +492,37 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
 
   /** A change of tables that runs out of space may still take effect, so it is not attempted. */
   private void checkMetadataSpace() throws IOException {
-    if (getUsableBytes() < METADATA_SPACE_BYTES) {
-      throw new DiskFullException("No space to change the tables in " + directory);
+    checkUsableBytes(METADATA_SPACE_BYTES);
+  }
+
+  private void checkSpaceToOpen() throws IOException {
+    checkMetadataSpace();
+    if (!DiskSpace.canCreateFiles(directory)) {
+      throw new DiskFullException("No inodes or quota to create files in " + directory);
     }
   }
 
-  /** A flush that runs out of space makes RocksDB refuse writes, so none starts on a full disk. */
-  private void waitForDiskSpace(long requiredBytes) throws IOException {
-    for (int attempt = 0; getUsableBytes() < requiredBytes; attempt++) {
-      if (attempt == 0) {
-        LOG.warn("Waiting for {} bytes of disk space for {}", requiredBytes, directory);
+  /** Requires no more than the file needs, since a checkpoint that frees space waits for it. */
+  private void checkSpaceForEntries(Iterable<Entry> entries) throws IOException {
+    if (getUsableBytes() < FLUSH_SPACE_BYTES) {
+      long requiredBytes = METADATA_SPACE_BYTES;
+      for (Entry entry : entries) {
+        requiredBytes += BufferedStore.getSizeBytes(entry) + ENTRY_OVERHEAD_BYTES;
       }
-      Uninterruptibles.sleepUninterruptibly(DISK_SPACE_POLL_INTERVAL);
+      checkUsableBytes(requiredBytes);
+    }
+  }
+
+  private void checkUsableBytes(long requiredBytes) throws IOException {
+    if (getUsableBytes() < requiredBytes) {
+      throw new DiskFullException(directory + " needs " + requiredBytes + " bytes of disk space");
     }
   }
 
   private long getUsableBytes() throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
+    // getUsableSpace would report a missing directory as a full disk.
+    directory.getFileSystem().provider().checkAccess(directory);
+    return directory.toFile().getUsableSpace();
   }
 
   private <T> T runLocked(Lock lock, Operation<T> operation) throws IOException {
@@ -470,26 +531,19 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
       if (closed) {
         throw new IOException("The key-value store " + directory + " is closed");
       }
-      return operation.run();
-    } catch (RocksDBException e) {
-      throw translateFailure(e);
+      return runTranslated(operation);
     } finally {
       lock.unlock();
     }
   }
 
-  private IOException translateFailure(RocksDBException failure) {
-    String message = "The key-value store " + directory + " failed: " + failure.getMessage();
-    Status status = failure.getStatus();
-    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
-      return new DiskFullException(message);
+  private <T> T runTranslated(Operation<T> operation) throws IOException {
+    try {
+      return operation.run();
+    } catch (RocksDBException failure) {
+      throw databaseDirectory.translateFailure(failure);
+    } catch (IOException failure) {
+      throw DiskSpace.classifyFailure(directory, failure);
     }
-    // RocksJava has no constant for the subcode PathNotFound.
-    boolean isCorrupt =
-        (status != null && status.getCode() == Status.Code.Corruption)
-            || message.contains("No such file or directory");
-    return isCorrupt
-        ? new CorruptStoreException(message, failure)
-        : new IOException(message, failure);
   }
 }

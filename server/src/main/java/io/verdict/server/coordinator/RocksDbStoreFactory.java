@@ -1,17 +1,13 @@
 package io.verdict.server.coordinator;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.verdict.runtime.KeyValueStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.RoundingMode;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.rocksdb.AbstractEventListener;
@@ -28,8 +24,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.RocksDB;
 import org.rocksdb.Status;
 
 /**
@@ -61,7 +55,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private static final int MAX_CACHE_SHARD_BITS = 6;
 
   static {
-    loadNativeLibrary();
+    RocksDbLibrary.loadLibrary(null);
   }
 
   private final Path directory;
@@ -76,7 +70,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private final ExecutorService lookupThreads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("key-lookup-%d").setDaemon(true).build());
-  private final List<RocksDbStore> stores = new ArrayList<>();
+  private final List<RocksDbStore> stores = new CopyOnWriteArrayList<>();
   private boolean closed;
 
   /** Keeps each shard's store in a subdirectory of {@code directory}. */
@@ -130,21 +124,6 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
         .setPinTopLevelIndexAndFilter(true);
   }
 
-  /** RocksDB deletes its extracted library only at a normal exit, so each crash would leak it. */
-  private static void loadNativeLibrary() {
-    try {
-      Path libraryDirectory = Files.createTempDirectory("verdict-rocksdb-");
-      try {
-        NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toString());
-      } finally {
-        MoreFiles.deleteRecursively(libraryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException("Cannot extract RocksDB into java.io.tmpdir", exception);
-    }
-    RocksDB.loadLibrary();
-  }
-
   @Override
   public synchronized KeyValueStore openStore(int shard) throws IOException {
     if (closed) {
@@ -159,6 +138,11 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             lookupThreads);
     stores.add(store);
     return new BufferedStore(store);
+  }
+
+  /** Prepares the exit of the process, which waits for compactions. Later writes fail. */
+  public void cancelBackgroundWork() {
+    stores.forEach(RocksDbStore::cancelBackgroundWork);
   }
 
   /** Closes every store without flushing it. Later calls to a store throw an IOException. */

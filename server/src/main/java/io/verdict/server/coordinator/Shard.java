@@ -3,6 +3,8 @@ package io.verdict.server.coordinator;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyHorizon;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.net.Connection;
@@ -232,6 +234,26 @@ final class Shard implements StateMachine {
   @Override
   public void onLeaderConnection(Connection connection) {
     deferralMarker.onLeaderConnection(connection);
+  }
+
+  /** The refused entries carry the key horizon, which may free the disk. */
+  @Override
+  public void onAppendWithoutSpace(Connection leaderConnection) {
+    // With an empty timeline a recovery may declare no loss, which dropExpiredKeys relies on.
+    if (leaderConnection.supportsVersion(Versions.V3) && !state.getTimeline().isEmpty()) {
+      leaderConnection.send(new GetKeyHorizon(state.getShard(), replica.getTerm()));
+    }
+  }
+
+  void reportKeyHorizon(Connection connection, GetKeyHorizon request) {
+    connection.send(
+        new CommittedKeyHorizon(request.shard(), request.term(), state.getKeyHorizonMillis()));
+  }
+
+  void dropExpiredKeys(CommittedKeyHorizon horizon) {
+    if (horizon.term() == replica.getTerm()) {
+      store.dropExpiredKeys(horizon.keyHorizonMillis());
+    }
   }
 
   /** Announces the leader now, so that the resent requests travel while its first entry does. */

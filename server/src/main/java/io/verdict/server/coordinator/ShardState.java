@@ -101,6 +101,7 @@ final class ShardState {
     }
     keyRate = new KeyRateMeter(getRunningTimeMillis());
     store.checkComplete(lastEntryIndex);
+    store.stampKeysThrough(lastEntryIndex, getLogTimeMillis());
     store.setApplied(lastEntryIndex, getLogTimeMillis(), keyHorizonMillis);
   }
 

@@ -153,13 +153,30 @@ final class ShardStore implements StateMachine.ExternalState {
         });
   }
 
+  /** Must precede {@link #setApplied} for a snapshot, whose keys the log does not replay. */
+  void stampKeysThrough(long snapshotIndex, long snapshotLogTimeMillis) {
+    worker.submit(() -> getSchema().stampKeysThrough(snapshotIndex, snapshotLogTimeMillis));
+  }
+
+  /**
+   * Drops keys by a committed horizon that this replica has not applied. It need not be stored:
+   * before this replica answers for a key, it either applies that horizon, or declares a loss,
+   * after which no earlier key counts as unused.
+   */
+  void dropExpiredKeys(long committedHorizonMillis) {
+    if (committedHorizonMillis > keyHorizonMillis
+        && submittedBatches.size() < MAX_QUEUED_BATCH_COUNT) {
+      submitBatch(committedHorizonMillis);
+    }
+  }
+
   void putCommittedKey(String key, KeyRecord record, long logTimeMillis) {
     if (hasPermanentKeys) {
       queueWrite(schema -> schema.putOpenEndedKey(key, record, logTimeMillis));
       return;
     }
     long tableId = (logTimeMillis / keyGenerationMillis + 1) * keyGenerationMillis;
-    queueWrite(schema -> schema.putKey(tableId, key, record));
+    queueWrite(schema -> schema.putGenerationKey(tableId, key, record, logTimeMillis));
   }
 
   /** Stores {@code block} for as long as the log holds the entry at {@code logIndex}. */
@@ -231,13 +248,17 @@ final class ShardStore implements StateMachine.ExternalState {
 
   /** Submits the queued operations. An empty batch still drops the expired keys. */
   void submitBatch() {
+    submitBatch(keyHorizonMillis);
+  }
+
+  private void submitBatch(long horizonMillis) {
     Batch submitted = batch;
-    long horizonMillis = keyHorizonMillis;
+    long index = appliedIndex;
     long baseIndex = logBaseIndex;
     batch = new Batch();
     submitted.submitNanos = loop.getActiveNanos();
     submittedBatches.add(submitted);
-    worker.submit(() -> executeBatch(submitted, horizonMillis, baseIndex));
+    worker.submit(() -> executeBatch(submitted, index, horizonMillis, baseIndex));
   }
 
   /** Submits the queued operations, unless the worker is busy. */
@@ -260,13 +281,13 @@ final class ShardStore implements StateMachine.ExternalState {
     }
   }
 
-  private void executeBatch(Batch submitted, long horizonMillis, long baseIndex)
+  private void executeBatch(Batch submitted, long index, long horizonMillis, long baseIndex)
       throws IOException {
     StoreSchema schema = getSchema();
     for (Write write : submitted.writes) {
       write.writeRecords(schema);
     }
-    schema.completeWrites(horizonMillis, baseIndex);
+    schema.completeWrites(horizonMillis, baseIndex, getCopier().isCopyPending(index));
     flushIfBufferIsFull();
     @Nullable KeyRecord[] keyRecords = schema.getKeys(submitted.keys);
     List<Runnable> queryCallbacks = new ArrayList<>(submitted.queries.size());
@@ -317,6 +338,7 @@ final class ShardStore implements StateMachine.ExternalState {
     worker.submit(
         () -> {
           getSchema().advanceCompleteIndex(index);
+          getSchema().advanceStampedIndex(index);
           maintenanceWorker.submit(
               () -> {
                 getTables().flushWrites();

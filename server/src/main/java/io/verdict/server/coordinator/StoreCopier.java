@@ -3,6 +3,7 @@ package io.verdict.server.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.verdict.runtime.Disk.DiskFullException;
+import io.verdict.runtime.DiskSpace;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.KeyValueStore.CorruptStoreException;
 import io.verdict.runtime.KeyValueStore.StoreFiles;
@@ -36,6 +37,7 @@ final class StoreCopier {
   private final @Nullable FileReceiver fileReceiver;
   private byte[] savedCursor;
   private boolean hasReceivedDamagedFile;
+  private long appliedIndexAtLastChunk = -1;
 
   private record PrefetchedChunk(byte[] cursor, Chunk chunk) {}
 
@@ -89,8 +91,30 @@ final class StoreCopier {
     }
   }
 
-  /** Returns the cursor at which the copy continues, or null if it is complete. */
+  /** Returns whether the store may hold copied records of a snapshot that is not installed yet. */
+  boolean isCopyPending(long appliedIndex) {
+    return appliedIndex <= appliedIndexAtLastChunk
+        || (savedCursor.length > 0 && StoreScanner.isResumable(savedCursor, appliedIndex));
+  }
+
+  /**
+   * Returns the cursor at which the copy continues, null if it is complete, or an empty array if it
+   * ran out of space and must resume from its durable progress.
+   */
   byte @Nullable [] writeChunk(Chunk chunk, AppliedEntry applied) throws IOException {
+    appliedIndexAtLastChunk = applied.index();
+    try {
+      return storeChunk(chunk, applied);
+    } catch (IOException failure) {
+      if (!DiskSpace.isNoSpaceError(failure)) {
+        throw failure;
+      }
+      LOG.warn("The copy of a store waits for disk space: {}", failure.getMessage());
+      return new byte[0];
+    }
+  }
+
+  private byte @Nullable [] storeChunk(Chunk chunk, AppliedEntry applied) throws IOException {
     FileRequest request = FileRequest.decodeCursor(chunk.nextCursor());
     if (request == null) {
       mergeRecords(chunk);

@@ -75,6 +75,12 @@ final class StoreScanner {
     return decodeCursor(encodedCursor, AppliedEntry.NONE).getResumedRangeIndex() - 1;
   }
 
+  /** Returns whether a replica that has applied {@code appliedIndex} may resume at a cursor. */
+  static boolean isResumable(byte[] encodedCursor, long appliedIndex) {
+    RangeCursor cursor = decodeCursor(encodedCursor, AppliedEntry.NONE);
+    return cursor.getResumedRangeIndex() > 1 && cursor.startIndex > appliedIndex;
+  }
+
   /** Reads the chunk at a cursor from {@code store}, which holds all up to {@code appliedIndex}. */
   static StateMachine.Chunk scanChunk(
       KeyValueStore store, long appliedIndex, byte[] encodedCursor, int maxBytes)

@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The layout of a shard's records in its {@link KeyValueStore}. It is confined to a worker.
  *
- * <p>Except for the complete index and the copy cursor, a record never changes once written, so
- * replaying entries and merging another replica's records are safe in any order. A committed key is
- * in the table of its generation, whose id is the log time at which the generation ends, or without
- * a retention in one of the {@link OpenEndedTables}. A {@link LogIndexBlock} is in a table whose id
- * is the negated log index at which it ends; such tables are not copied, since replaying the log
- * restores them. All else is permanent.
+ * <p>Except for the complete index, the stamped index and the copy cursor, a record never changes
+ * once written, so replaying entries and merging another replica's records are safe in any order. A
+ * committed key is in the table of its generation, whose id is the log time at which the generation
+ * ends, or without a retention in one of the {@link OpenEndedTables}. A {@link LogIndexBlock} is in
+ * a table whose id is the negated log index at which it ends; such tables are not copied, since
+ * replaying the log restores them. All else is permanent.
  */
 final class StoreSchema {
   static final long PERMANENT_TABLE_ID = Long.MAX_VALUE;
@@ -53,6 +53,10 @@ final class StoreSchema {
   private static final byte ORDERED_EPOCH = 8;
 
   private static final byte[] COPY_CURSOR_KEY = {COMPLETE_INDEX, 1};
+
+  /** The log index up to which timestamps cover all keys. Earlier releases do not advance it. */
+  private static final byte[] STAMPED_INDEX_KEY = {COMPLETE_INDEX, 2};
+
   private static final byte[] ZERO_DIGEST_KEY =
       Arrays.copyOf(new byte[] {IDEMPOTENCY_KEY}, DIGEST_KEY_BYTES);
 
@@ -68,6 +72,7 @@ final class StoreSchema {
 
   private final KeyValueStore store;
   private final OpenEndedTables openEndedTables;
+  private final GenerationTimestamps generationTimestamps;
   private final Map<Long, List<KeyValueStore.Entry>> writesByTable = new TreeMap<>();
 
   // Resent requests ask for the same pages, which are decoded once per batch.
@@ -75,6 +80,7 @@ final class StoreSchema {
   private final Map<EpochId, ProducerEpoch> cachedEpochs = new HashMap<>();
 
   private long latestGenerationId;
+  private long checkedHorizonMillis;
 
   /** Names an epoch. */
   record EpochId(long producerId, int epoch) {}
@@ -82,6 +88,24 @@ final class StoreSchema {
   StoreSchema(KeyValueStore store, long minOpenEndedTableBytes) {
     this.store = store;
     this.openEndedTables = new OpenEndedTables(store, ZERO_DIGEST_KEY, minOpenEndedTableBytes);
+    this.generationTimestamps = new GenerationTimestamps(store, ZERO_DIGEST_KEY);
+  }
+
+  void putGenerationKey(long tableId, String key, KeyRecord record, long logTimeMillis)
+      throws IOException {
+    generationTimestamps.stampTable(tableId, logTimeMillis);
+    putKey(tableId, key, record);
+  }
+
+  /** Timestamps the keys up to a snapshot, if an earlier release or a copy has written some. */
+  void stampKeysThrough(long snapshotIndex, long snapshotLogTimeMillis) throws IOException {
+    if (getIndex(STAMPED_INDEX_KEY) < snapshotIndex) {
+      generationTimestamps.stampAllTables(snapshotLogTimeMillis);
+    }
+  }
+
+  void advanceStampedIndex(long index) throws IOException {
+    advanceIndex(STAMPED_INDEX_KEY, index);
   }
 
   void putOpenEndedKey(String key, KeyRecord record, long logTimeMillis) throws IOException {
@@ -141,6 +165,12 @@ final class StoreSchema {
    * the log indexes that end by {@code logBaseIndex}.
    */
   void completeWrites(long keyHorizonMillis, long logBaseIndex) throws IOException {
+    completeWrites(keyHorizonMillis, logBaseIndex, false);
+  }
+
+  /** While {@code isCopyPending}, a generation may hold keys that are newer than its timestamps. */
+  void completeWrites(long keyHorizonMillis, long logBaseIndex, boolean isCopyPending)
+      throws IOException {
     long previousGenerationId = latestGenerationId;
     for (Map.Entry<Long, List<KeyValueStore.Entry>> writes : writesByTable.entrySet()) {
       long tableId = writes.getKey();
@@ -150,7 +180,15 @@ final class StoreSchema {
       }
     }
     writesByTable.clear();
-    openEndedTables.dropExpiredTables(keyHorizonMillis);
+    // The horizon falls after a batch that has used the leader's.
+    if (keyHorizonMillis > 0
+        && Math.abs(keyHorizonMillis - checkedHorizonMillis) >= OpenEndedTables.INTERVAL_MILLIS) {
+      checkedHorizonMillis = keyHorizonMillis;
+      openEndedTables.dropExpiredTables(keyHorizonMillis);
+      if (!isCopyPending) {
+        generationTimestamps.dropExpiredTables(keyHorizonMillis);
+      }
+    }
     for (long tableId : store.getTableIds()) {
       if (holdsLogIndexes(tableId)) {
         if (-tableId <= logBaseIndex) {
@@ -158,7 +196,9 @@ final class StoreSchema {
         }
       } else if (tableId <= keyHorizonMillis) {
         store.dropTable(tableId);
-      } else if (latestGenerationId > previousGenerationId && tableId < latestGenerationId) {
+      } else if (latestGenerationId > previousGenerationId
+          && tableId != latestGenerationId
+          && GenerationTimestamps.isGeneration(tableId)) {
         store.sealTable(tableId);
       }
     }
@@ -320,15 +360,22 @@ final class StoreSchema {
 
   /** Returns a log index up to which the store holds the effects of every entry. */
   long getCompleteIndex() throws IOException {
-    byte[] value = getPermanentValue(new byte[] {COMPLETE_INDEX});
-    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    return getIndex(new byte[] {COMPLETE_INDEX});
   }
 
   void advanceCompleteIndex(long index) throws IOException {
-    if (index > getCompleteIndex()) {
+    advanceIndex(new byte[] {COMPLETE_INDEX}, index);
+  }
+
+  private long getIndex(byte[] key) throws IOException {
+    byte[] value = getPermanentValue(key);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  private void advanceIndex(byte[] key, long index) throws IOException {
+    if (index > getIndex(key)) {
       byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(index).array();
-      store.putEntries(
-          PERMANENT_TABLE_ID, List.of(new KeyValueStore.Entry(new byte[] {COMPLETE_INDEX}, value)));
+      store.putEntries(PERMANENT_TABLE_ID, List.of(new KeyValueStore.Entry(key, value)));
     }
   }
 

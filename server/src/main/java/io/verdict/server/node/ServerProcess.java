@@ -9,6 +9,7 @@ import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.runtime.FileDisk;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
+import io.verdict.server.coordinator.RocksDbLibrary;
 import io.verdict.server.coordinator.RocksDbStoreFactory;
 import io.verdict.server.fault.FaultInjector;
 import io.verdict.server.identity.DataDirectory;
@@ -39,6 +40,7 @@ public final class ServerProcess {
   private static final int MAX_LOOP_COUNT = 256;
   private static final Duration RESERVE_INTERVAL = Duration.ofSeconds(10);
 
+  private final ProcessExit exit = new ProcessExit();
   private final Node node;
 
   /** Starts the node; a relative {@code data.dir} is resolved against {@code baseDirectory}. */
@@ -65,16 +67,16 @@ public final class ServerProcess {
             Setting.TRANSACTION_MAX_TIMEOUT_MS, 1, KafkaProducerId.MAX_TIMEOUT_MILLIS);
     FileDisk disk = FileDisk.open(baseDirectory.resolve(settings.getText(Setting.DATA_DIR)));
     NettyNetwork network =
-        new NettyNetwork(
-            "node", loopCount, getMaxPacingInterval(config), ServerProcess::haltProcess);
+        new NettyNetwork("node", loopCount, getMaxPacingInterval(config), exit::haltProcess);
     network.setAuthenticator(authenticator);
     network.setClientLimits(clientLimits);
     FaultInjector faults =
         settings.getBoolean(Setting.FAULT_INJECTION_ENABLE)
             ? new FaultInjector(network, disk)
             : null;
-    SpaceReserve.releaseIfNeeded(disk);
-    Worker.Factory workers = new ThreadWorkerFactory("node", ServerProcess::haltProcess);
+    boolean isController = config.roles().contains(Role.CONTROLLER);
+    SpaceReserve.releaseIfNeeded(disk, isController);
+    Worker.Factory workers = new ThreadWorkerFactory("node", exit::haltProcess);
     NodeEnvironment environment =
         new NodeEnvironment(
             network,
@@ -94,7 +96,8 @@ public final class ServerProcess {
                           loops.get(0).context().loop()));
     }
     Worker reserveWorker = environment.workers().createWorker("reserve");
-    Runnable renewReserve = () -> reserveWorker.submit(() -> SpaceReserve.renewIfPossible(disk));
+    Runnable renewReserve =
+        () -> reserveWorker.submit(() -> SpaceReserve.renewIfPossible(disk, isController));
     renewReserve.run();
     EventLoop firstLoop = network.getLoops().get(0);
     firstLoop.execute(() -> firstLoop.scheduleRepeating(RESERVE_INTERVAL.toNanos(), renewReserve));
@@ -116,7 +119,10 @@ public final class ServerProcess {
     }
   }
 
-  /** Moves this node's leaderships to other nodes, so that its exit delays no client. */
+  /**
+   * Moves this node's leaderships to other nodes, so that its exit delays no client. The JVM must
+   * exit right afterwards.
+   */
   public void prepareExit() {
     if (!LeadershipHandover.handOverLeaderships(node.getServingLoops().getNow(List.of()))) {
       LOG.warn("Stopping before every leadership was handed over");
@@ -128,6 +134,7 @@ public final class ServerProcess {
           "Cannot record the stop, so a backup of this directory fails verification", exception);
     }
     LOG.info("Stopped");
+    exit.beginExit();
   }
 
   /**
@@ -156,28 +163,23 @@ public final class ServerProcess {
   }
 
   /** A broker does not load the native library. */
-  private static KeyValueStore.Factory createStoreFactory(
+  private KeyValueStore.Factory createStoreFactory(
       NodeConfig config, Settings settings, Path dataDirectory) {
     if (!config.roles().contains(Role.CONTROLLER)) {
       return shard -> {
         throw new IOException("Node " + config.nodeId() + " is not a controller");
       };
     }
-    return new RocksDbStoreFactory(
-        dataDirectory.resolve(DataDirectory.STATE_DIRECTORY),
-        settings.getLong(Setting.KEY_STORE_MEMORY_MIB, 16, 1 << 20) << 20);
+    RocksDbLibrary.loadLibrary(dataDirectory);
+    RocksDbStoreFactory stores =
+        new RocksDbStoreFactory(
+            dataDirectory.resolve(DataDirectory.STATE_DIRECTORY),
+            settings.getLong(Setting.KEY_STORE_MEMORY_MIB, 16, 1 << 20) << 20);
+    exit.setCompactionCanceller(stores::cancelBackgroundWork);
+    return stores;
   }
 
   private static long getCpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-  }
-
-  private static void haltProcess(Throwable failure) {
-    try {
-      LOG.error("Fatal error", failure);
-      LOG.error("Halting: {}", failure.toString());
-    } finally {
-      Runtime.getRuntime().halt(1);
-    }
   }
 }

@@ -2,6 +2,7 @@ package io.verdict.server.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -41,15 +42,27 @@ final class CatchUpThrottle {
   }
 
   /**
-   * Queues {@code read}, which never starts within this call.
-   *
-   * @param isUrgent whether the group cannot commit without it, which may change while it waits
+   * Queues {@code read} of {@code replica} for {@code nodeId}. It never starts within this call. It
+   * is urgent while the group cannot commit without that node. All transactions wait for the few
+   * groups of the controllers, so their urgent reads bypass the rate limit.
    */
-  void submitRead(Read read, BooleanSupplier isUrgent) {
-    queue.add(new QueuedRead(read, isUrgent));
+  void submitRead(Read read, RaftReplica replica, int nodeId) {
+    QueuedRead queued = new QueuedRead(read, () -> replica.isQuorumWaitingFor(nodeId));
+    queue.add(queued);
+    if (!GroupIds.isPartition(replica.getGroupId())) {
+      loop.schedule(0, () -> startOnceUrgent(queued));
+    }
     if (runningCount < MAX_RUNNING_COUNT) {
       runningCount++;
       scheduleNextRead();
+    }
+  }
+
+  private void startOnceUrgent(QueuedRead queued) {
+    if (queued.isUrgent().getAsBoolean() && queue.remove(queued)) {
+      queued.read().start(sizeBytes -> {});
+    } else if (queue.contains(queued)) {
+      loop.schedule(RaftHost.POLL_INTERVAL_NANOS, () -> startOnceUrgent(queued));
     }
   }
 

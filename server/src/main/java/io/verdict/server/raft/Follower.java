@@ -53,16 +53,20 @@ final class Follower implements Role {
       connection = source;
       log.getStateMachine().onLeaderConnection(source);
     }
+    boolean lacksSpace = host.getStore().isDiskFull() && !mayUseReserve(append);
+    if (lacksSpace) {
+      log.getStateMachine().onAppendWithoutSpace(source);
+    }
     long previousIndex = append.previousIndex();
     if (!log.containsEntry(previousIndex, append.previousTerm())) {
       if (append.startsAtBase()) {
-        replica.getTransfers().downloadSnapshot(leaderId);
+        replica.getTransfers().downloadSnapshot(leaderId).setUsesReserve(append.usesReserve());
       }
       sendResponse(AppendStatus.MISMATCH, findRetryIndex(previousIndex));
       return;
     }
     replica.getTransfers().cancelSnapshotDownload();
-    boolean busy = log.isBacklogged() || (host.getStore().isDiskFull() && !append.usesReserve());
+    boolean busy = log.isBacklogged() || lacksSpace;
     List<LogEntry> entries = busy ? List.of() : append.entries();
     log.mergeEntries(previousIndex, entries);
     matchIndex = Math.max(matchIndex, previousIndex + entries.size());
@@ -81,6 +85,17 @@ final class Follower implements Role {
     } else if (synced || append.respondNow()) {
       sendResponse(AppendStatus.ACCEPTED, 0);
     }
+  }
+
+  /** Estimates the committed entries that follow {@code append} by the size of its own. */
+  private boolean mayUseReserve(Append append) {
+    int entryCount = append.entries().size();
+    if (entryCount == 0 || replica.getGroupId() == GroupIds.METADATA) {
+      return append.usesReserve();
+    }
+    long backlogCount = Math.max(0, append.commitIndex() - append.previousIndex() - entryCount);
+    long backlogBytes = backlogCount * ReplicaLog.getSizeBytes(append.entries()) / entryCount;
+    return append.usesReserve() && host.getStore().hasReserveFor(backlogBytes);
   }
 
   /**

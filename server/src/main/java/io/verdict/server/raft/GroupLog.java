@@ -45,7 +45,10 @@ public interface GroupLog extends LogReader {
   /** Discards all entries and continues after {@code snapshot}, which counts as applied. */
   void installSnapshot(Snapshot snapshot);
 
-  /** Replaces a range reported to {@link Owner#onCorruption} with another replica's entries. */
+  /**
+   * Replaces the start of a range reported to {@link Owner#onCorruption}, or of its unrepaired
+   * rest, with another replica's entries. A later read from disk waits for it.
+   */
   void repairEntries(long firstIndex, List<LogEntry> entries);
 
   /**

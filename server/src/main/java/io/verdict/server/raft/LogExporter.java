@@ -107,7 +107,8 @@ final class LogExporter {
                 read.start(complete);
               }
             },
-            () -> replica.isQuorumWaitingFor(senderId));
+            replica,
+            senderId);
   }
 
   void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {

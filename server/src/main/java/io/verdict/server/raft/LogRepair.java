@@ -30,7 +30,10 @@ final class LogRepair {
   private int requestCount;
   private long retryNanos;
 
-  /** A corrupt range and the prefix of it that has been fetched. */
+  /** A range can be a whole segment, so only one fetched batch is on the heap at a time. */
+  private boolean isWriting;
+
+  /** A corrupt range and the progress of its repair. */
   private static final class Range {
     final long firstIndex;
     final long lastIndex;
@@ -38,7 +41,7 @@ final class LogRepair {
     /** The log's base index when the range was reported. */
     final long baseIndex;
 
-    final List<LogEntry> entries = new ArrayList<>();
+    long repairedCount;
 
     /** The answers of replicas that lack the next entry. */
     int missCount;
@@ -50,7 +53,7 @@ final class LogRepair {
     }
 
     long getNextIndex() {
-      return firstIndex + entries.size();
+      return firstIndex + repairedCount;
     }
   }
 
@@ -61,7 +64,12 @@ final class LogRepair {
   }
 
   void addRange(long firstIndex, long lastIndex) {
-    if (ranges.stream().noneMatch(r -> r.firstIndex == firstIndex && r.lastIndex == lastIndex)) {
+    if (ranges.stream()
+        .noneMatch(
+            r ->
+                r.firstIndex <= firstIndex
+                    && firstIndex <= r.getNextIndex()
+                    && r.lastIndex == lastIndex)) {
       ranges.add(new Range(firstIndex, lastIndex, storage.getBaseIndex()));
     }
   }
@@ -74,7 +82,7 @@ final class LogRepair {
     if (download != null && !download.isActive()) {
       download = null;
     }
-    if (!ranges.isEmpty() && download == null && nowNanos >= retryNanos) {
+    if (!ranges.isEmpty() && download == null && !isWriting && nowNanos >= retryNanos) {
       startAttempt();
     }
     return !ranges.isEmpty();
@@ -156,31 +164,51 @@ final class LogRepair {
     }
     Range range = ranges.peek();
     if (range == null
+        || isWriting
         || range.firstIndex <= storage.getBaseIndex()
         || response.previousIndex() != range.getNextIndex() - 1) {
       return;
     }
     range.missCount = response.entries().isEmpty() ? range.missCount + 1 : 0;
+    List<LogEntry> entries = new ArrayList<>();
     for (LogEntry entry : response.entries()) {
       // The same index and term imply the same entry.
-      long index = range.getNextIndex();
+      long index = range.getNextIndex() + entries.size();
       if (index > range.lastIndex || entry.term() != storage.getTerm(index)) {
         break;
       }
-      range.entries.add(entry);
+      entries.add(entry);
     }
-    boolean progressed = range.getNextIndex() > response.previousIndex() + 1;
-    if (range.getNextIndex() > range.lastIndex) {
+    if (!entries.isEmpty()) {
+      writeEntries(range, entries, nodeId);
+    }
+  }
+
+  private void writeEntries(Range range, List<LogEntry> entries, int sourceId) {
+    if (range.repairedCount == 0) {
       LOG.info(
           "Repairing entries: groupId={}, firstIndex={}, lastIndex={}, sourceId={}",
           replica.getGroupId(),
           range.firstIndex,
           range.lastIndex,
-          nodeId);
-      storage.repairEntries(range.firstIndex, ranges.remove().entries);
+          sourceId);
     }
-    if (progressed && !ranges.isEmpty()) {
-      fetchEntries(nodeId);
+    storage.repairEntries(range.getNextIndex(), entries);
+    range.repairedCount += entries.size();
+    if (range.getNextIndex() > range.lastIndex) {
+      ranges.remove(range);
     }
+    isWriting = true;
+    storage.readEntries(
+        range.getNextIndex() - 1,
+        1,
+        written -> {
+          isWriting = false;
+          if (written == null) {
+            ranges.remove(range); // The next read reports what remains corrupt.
+          } else if (!ranges.isEmpty() && !replica.isClosed()) {
+            fetchEntries(sourceId);
+          }
+        });
   }
 }

@@ -41,4 +41,7 @@ public interface LogStore {
 
   /** Returns whether free space is below the reserve, so that new data must be refused. */
   boolean isDiskFull();
+
+  /** Returns whether a full disk may spend its reserve on a catch-up of {@code backlogBytes}. */
+  boolean hasReserveFor(long backlogBytes);
 }

@@ -75,11 +75,12 @@ final class LogTransfers {
     return pinned || download != null || repair != null;
   }
 
-  void downloadSnapshot(int sourceId) {
+  SnapshotDownload downloadSnapshot(int sourceId) {
     if (download == null || (download.getSourceId() != sourceId && download.isStalled())) {
       download = new SnapshotDownload(host, replica, sourceId, download);
       host.schedulePoll(replica);
     }
+    return download;
   }
 
   boolean isDownloadingSnapshot() {

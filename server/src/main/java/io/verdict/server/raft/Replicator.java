@@ -173,7 +173,7 @@ final class Replicator {
       sendAppend(entries, respondNow, leader.usesDiskReserve());
     } else if (hasCatchUpCapacity()) {
       reading = true;
-      host.getThrottle().submitRead(this::readFromDisk, () -> replica.isQuorumWaitingFor(nodeId));
+      host.getThrottle().submitRead(this::readFromDisk, replica, nodeId);
     }
     return !entries.isEmpty();
   }
@@ -205,10 +205,15 @@ final class Replicator {
               if (range == null || firstIndex <= log.getBaseIndex()) {
                 rewindNextIndex(firstIndex - 1);
               } else {
-                sendAppend(range.entries(), false, replica.getGroupId() == GroupIds.METADATA);
+                sendAppend(range.entries(), false, usesReserveForCatchUp());
                 sendPending(false);
               }
             });
+  }
+
+  private boolean usesReserveForCatchUp() {
+    return replica.getGroupId() == GroupIds.METADATA
+        || (leader.usesDiskReserve() && leader.isQuorumWaitingFor(nodeId));
   }
 
   private void sendEmptyAppend() {

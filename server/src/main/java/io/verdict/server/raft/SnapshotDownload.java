@@ -42,6 +42,7 @@ final class SnapshotDownload {
   private boolean writing;
 
   private boolean cancelled;
+  private boolean usesReserve;
 
   /** Cancels {@code previous}, a download from another source, and takes over its progress. */
   SnapshotDownload(
@@ -72,6 +73,11 @@ final class SnapshotDownload {
     return !writing && host.getNowNanos() - progressNanos >= timeoutNanos;
   }
 
+  /** Sets whether the group has no majority with space, so that it needs this full replica. */
+  void setUsesReserve(boolean usesReserve) {
+    this.usesReserve = usesReserve;
+  }
+
   void cancel() {
     cancelled = true;
   }
@@ -90,7 +96,10 @@ final class SnapshotDownload {
     // Only a shard's copy needs space. Any other snapshot is small, and frees the log that it
     // replaces.
     boolean lacksSpace =
-        store.isDiskFull() && groupId != GroupIds.METADATA && !GroupIds.isPartition(groupId);
+        store.isDiskFull()
+            && groupId != GroupIds.METADATA
+            && !GroupIds.isPartition(groupId)
+            && !(usesReserve && store.hasReserveFor(Long.MAX_VALUE));
     if (!writing && nowNanos >= retryNanos && !store.isBacklogged() && !lacksSpace) {
       retryNanos = nowNanos + host.getTiming().getFetchTimeoutNanos();
       host.sendToNode(
@@ -134,17 +143,35 @@ final class SnapshotDownload {
       requireNonNull(externalState)
           .writeChunk(
               new StateMachine.Chunk(chunk.data(), chunk.last() ? null : chunk.nextCursor()),
-              nextCursor -> continueAt(nextCursor, chunk));
+              nextCursor -> onChunkWritten(nextCursor, chunk));
       return;
     }
     snapshotData.writeBytes(chunk.data());
     if (snapshotData.size() < chunk.snapshotSizeBytes()) {
       requestNextChunk();
-    } else if (externalState != null && canResumeFrom(sourceId)) {
+    } else {
+      resumeCopy(chunk, chunk.last() ? null : START_CURSOR);
+    }
+  }
+
+  /** {@code initialCursor} applies if the source cannot resume a copy. */
+  private void resumeCopy(SnapshotChunk chunk, byte @Nullable [] initialCursor) {
+    StateMachine.ExternalState externalState = log.getStateMachine().getExternalState();
+    if (externalState != null && canResumeFrom(sourceId)) {
       externalState.findResumeCursor(
           cursor, chunk.snapshotIndex(), nextCursor -> continueAt(nextCursor, chunk));
     } else {
-      continueAt(chunk.last() ? null : START_CURSOR, chunk);
+      continueAt(initialCursor, chunk);
+    }
+  }
+
+  private void onChunkWritten(byte @Nullable [] nextCursor, SnapshotChunk chunk) {
+    if (nextCursor != null && nextCursor.length == 0) {
+      cursor = START_CURSOR;
+      host.getLoop()
+          .schedule(host.getTiming().getRetryDelayNanos(), () -> resumeCopy(chunk, START_CURSOR));
+    } else {
+      continueAt(nextCursor, chunk);
     }
   }
 

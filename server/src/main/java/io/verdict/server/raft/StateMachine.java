@@ -31,6 +31,9 @@ public interface StateMachine {
    */
   default void onLeaderConnection(Connection connection) {}
 
+  /** Called on a follower for each append that it cannot accept because its disk is full. */
+  default void onAppendWithoutSpace(Connection leaderConnection) {}
+
   /** Called when a membership is applied, in its order among the commands. */
   default void onMembershipCommitted() {}
 
@@ -100,7 +103,11 @@ public interface StateMachine {
       return false;
     }
 
-    /** Stores another replica's chunk, and reports the cursor to read next, or null at the end. */
+    /**
+     * Stores another replica's chunk, and reports the cursor to read next, or null at the end. An
+     * empty cursor means that the disk is full, and that the copy must find its resume cursor
+     * again.
+     */
     void writeChunk(Chunk chunk, Consumer<byte @Nullable []> callback);
 
     /** Returns whether so many writes are waiting that a follower must refuse new entries. */

@@ -132,6 +132,11 @@ final class LoopLogStore implements LogStore {
     return storage.isDiskFull();
   }
 
+  @Override
+  public boolean hasReserveFor(long backlogBytes) {
+    return storage.hasReserveFor(backlogBytes);
+  }
+
   void addRecord(WalRecord walRecord) {
     batch.add(walRecord);
     batchBytes += walRecord.getSize();

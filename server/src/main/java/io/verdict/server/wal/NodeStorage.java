@@ -40,7 +40,7 @@ public final class NodeStorage implements AutoCloseable {
   private final WalWriter walWriter;
   private final SegmentStore segmentStore;
   private final Checkpointer checkpointer;
-  private volatile long availableBytes;
+  private volatile long usableBytes;
   private volatile boolean diskFull;
   private volatile boolean closed;
 
@@ -225,7 +225,7 @@ public final class NodeStorage implements AutoCloseable {
         checkpointer.getUncheckpointedBytes(),
         segmentStore.getReadCount(),
         segmentStore.getCorruptReadCount(),
-        availableBytes,
+        Math.max(0, usableBytes - config.reserveBytes()),
         diskFull);
   }
 
@@ -250,6 +250,14 @@ public final class NodeStorage implements AutoCloseable {
     return diskFull;
   }
 
+  /**
+   * All groups share the WAL, so the last quarter of the reserve is kept for checkpoints. It admits
+   * only a backlog that leaves half of the free space when it is in both the WAL and a segment.
+   */
+  boolean hasReserveFor(long backlogBytes) {
+    return usableBytes >= config.reserveBytes() / 4 || backlogBytes <= usableBytes / 4;
+  }
+
   void advanceSyncedWalPosition(long position) {
     syncedWalPosition.accumulateAndGet(position, Math::max);
   }
@@ -268,8 +276,7 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   private void checkFreeSpace() throws IOException {
-    long usableBytes = disk.getUsableBytes();
-    availableBytes = Math.max(0, usableBytes - config.reserveBytes());
+    usableBytes = disk.getUsableBytes();
     diskFull =
         usableBytes < config.reserveBytes() || workers.stream().anyMatch(StorageWorker::isBlocked);
   }

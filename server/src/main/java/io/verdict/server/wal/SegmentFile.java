@@ -154,6 +154,34 @@ final class SegmentFile implements AutoCloseable {
         firstIndex,
         info.groupId());
     writeEntries(cursor.entryBytes, source, ByteBuffer.allocate(BUFFER_BYTES));
+    repairIndexPoints(cursor, entries);
+  }
+
+  /**
+   * Spreads the damaged slots before the next valid point over the entries up to it, so that no
+   * read by index scans all of them. That point's offset and timestamp serve as upper bounds.
+   */
+  private void repairIndexPoints(Cursor cursor, List<LogEntry> entries) throws IOException {
+    IndexPoint next = cursor.getNextPoint();
+    int pointIndex = cursor.nextPointIndex;
+    int endSlot =
+        pointIndex < cursor.slots.size() ? cursor.slots.get(pointIndex) : info.pointCount();
+    int slot = pointIndex == 0 ? 0 : cursor.slots.get(pointIndex - 1) + 1;
+    long pointBytes = pointIndex == 0 ? 0 : cursor.points.get(pointIndex - 1).entryBytes();
+    long entryBytes = cursor.entryBytes;
+    long index = cursor.nextIndex;
+    for (LogEntry entry : entries) {
+      entryBytes += getStoredSize(entry);
+      long intervalBytes = (next.entryBytes() - pointBytes) / (endSlot - slot + 1);
+      if (slot < endSlot && index < next.lastIndex() && entryBytes - pointBytes >= intervalBytes) {
+        ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES);
+        new IndexPoint(index, entryBytes, next.nextOffset(), next.maxTimestamp()).encodeTo(bytes);
+        Encoding.putChecksum(bytes, 0, getChecksumContext(slot));
+        file.write(bytes.flip(), getSlotOffset(slot++));
+        pointBytes = entryBytes;
+      }
+      index++;
+    }
   }
 
   void sync() throws IOException {
@@ -221,6 +249,7 @@ final class SegmentFile implements AutoCloseable {
   /** A scan of entries that starts at the last valid index point before a target. */
   private final class Cursor {
     private final List<IndexPoint> points = new ArrayList<>();
+    private final List<Integer> slots = new ArrayList<>();
     private final FileWindow window;
     private long nextIndex = info.baseIndex() + 1;
     private long entryBytes;
@@ -232,6 +261,7 @@ final class SegmentFile implements AutoCloseable {
         ByteBuffer bytes = window.readRange(getSlotOffset(slot), SLOT_BYTES);
         if (bytes != null && Encoding.hasValidChecksum(bytes, getChecksumContext(slot))) {
           points.add(IndexPoint.decodeFrom(bytes));
+          slots.add(slot);
         }
       }
       for (IndexPoint point : points) {

@@ -63,6 +63,40 @@ class KeyRetentionTest extends CoordinatorFixture {
   }
 
   @Test
+  void keysExpireOnAFollowerWhoseDiskAloneIsFull() {
+    int keyCount = 1_000;
+    IntStream.range(0, keyCount).forEach(number -> commitKey("old-" + number));
+    simulator.runFor(Duration.ofSeconds(10));
+    ControllerHost full = cluster.hosts.get(2);
+    assertThat(full.stores.getEntryCount()).isGreaterThan(keyCount);
+
+    full.disk.limitUsableBytes(StorageConfig.TINY.reserveBytes() / 2);
+    simulator.runFor(Duration.ofSeconds(90));
+
+    assertThat(full.stores.getEntryCount()).isLessThan(keyCount / 4);
+  }
+
+  @Test
+  void loweredRetentionDropsAGenerationByItsNewestKey() {
+    cluster.setConfig(
+        new CoordinatorConfig(
+            Duration.ofDays(30), RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10));
+    cluster.restartAllAfterPowerLoss();
+    commitKey("old");
+    simulator.runFor(Duration.ofSeconds(50));
+    commitKey(KEY);
+    simulator.runFor(Duration.ofSeconds(30));
+
+    cluster.setConfig(CONFIG);
+    cluster.restartAllAfterPowerLoss();
+    simulator.runFor(Duration.ofSeconds(20));
+    assertThat(lookupKey(KEY).state()).isEqualTo(KeyState.COMMITTED);
+
+    simulator.runFor(Duration.ofSeconds(45));
+    assertThat(lookupKey(KEY).state()).isEqualTo(KeyState.NOT_FOUND);
+  }
+
+  @Test
   void horizonOfAnEarlierRetentionStaysAtItsDate() {
     commitKey(KEY);
     simulator.runFor(Duration.ofSeconds(100));

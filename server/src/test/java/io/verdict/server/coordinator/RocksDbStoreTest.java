@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -177,6 +178,74 @@ class RocksDbStoreTest {
               }
             })
         .isInstanceOf(CorruptStoreException.class);
+  }
+
+  /** This is the state after a failed fsync of the MANIFEST record that adds the file. */
+  @Test
+  void restoresTheFileOfAFailedIngestion() throws IOException {
+    flushTwoFilesAndClose();
+    Files.move(listFiles(".sst").get(1), directory.resolve("shard-0/ingesting.part"));
+
+    openStore();
+
+    assertThat(store.scanEntries(TABLE_ID + 1, new byte[0], Integer.MAX_VALUE))
+        .hasSize(ENTRY_COUNT);
+  }
+
+  @Test
+  void fileOfAFailedIngestionDoesNotReplaceAnotherMissingFile() throws IOException {
+    flushTwoFilesAndClose();
+    Files.copy(listFiles(".sst").get(1), directory.resolve("shard-0/ingesting.part"));
+    Files.delete(listFiles(".sst").get(0));
+
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void recyclableRecordTypeInTheManifestIsCorruption() throws IOException {
+    flushTwoFilesAndClose();
+    Path manifest = listFiles("MANIFEST").get(0);
+    byte[] bytes = Files.readAllBytes(manifest);
+    int secondHeaderOffset = 7 + Byte.toUnsignedInt(bytes[4]);
+    bytes[secondHeaderOffset + 6] ^= 4;
+    Files.write(manifest, bytes);
+
+    // Closing a factory would wait for an openStore that never returns.
+    RocksDbStoreFactory reopened = new RocksDbStoreFactory(directory, 64 << 20);
+    assertThatThrownBy(() -> reopened.openStore(0)).isInstanceOf(CorruptStoreException.class);
+    reopened.close();
+  }
+
+  @Test
+  void generationWithUnstampedKeysExpiresByTheTimeOfTheSnapshot() throws IOException {
+    long tableId = 1_000_000;
+    KeyRecord record = new KeyRecord.Closed(0, 1);
+    StoreSchema schema = new StoreSchema(store, Long.MAX_VALUE);
+    schema.putGenerationKey(tableId, "stamped", record, 1_000);
+    schema.advanceStampedIndex(1);
+    schema.putKey(tableId, "written by release 0.2", record);
+    schema.completeWrites(50_000, 0, true);
+
+    schema.stampKeysThrough(2, 100_000);
+    schema.completeWrites(100_000, 0);
+    assertThat(store.getTableIds()).contains(tableId);
+
+    schema.completeWrites(110_000, 0);
+    assertThat(store.getTableIds()).doesNotContain(tableId);
+  }
+
+  private void flushTwoFilesAndClose() throws IOException {
+    store.putEntries(TABLE_ID, createEntries());
+    store.putEntries(TABLE_ID + 1, createEntries());
+    store.flushWrites();
+    closeStore();
+  }
+
+  private List<Path> listFiles(String namePart) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(path -> path.toString().contains(namePart)).sorted().toList();
+    }
   }
 
   @Test

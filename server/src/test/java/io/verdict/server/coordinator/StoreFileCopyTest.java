@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An empty replica copies the RocksDB files of another one. */
 class StoreFileCopyTest {
@@ -143,6 +144,21 @@ class StoreFileCopyTest {
 
     Files.write(file, intact);
     copyChunks(cursor, Integer.MAX_VALUE);
+    assertTargetHasAllKeys();
+  }
+
+  /** Offset 5 is in the length of a record, and 10 in its payload. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void copiesRecordsIfTheManifestIsDamaged(int offset) throws IOException {
+    Path store = directory.resolve("source/shard-0");
+    Path manifest = store.resolve(Files.readString(store.resolve("CURRENT")).strip());
+    byte[] bytes = Files.readAllBytes(manifest);
+    bytes[offset] ^= 0x40;
+    Files.write(manifest, bytes);
+
+    copyChunks(findResumeCursor(), Integer.MAX_VALUE);
+
     assertTargetHasAllKeys();
   }
 

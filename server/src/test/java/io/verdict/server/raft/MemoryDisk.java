@@ -20,6 +20,7 @@ final class MemoryDisk {
   private long syncedChangeCount;
   long stallEndNanos;
   boolean full;
+  long reserveBytes = Long.MAX_VALUE;
   boolean backlogged;
 
   /** One group's log. */

@@ -132,6 +132,11 @@ final class MemoryLogStore implements LogStore {
     return disk.full;
   }
 
+  @Override
+  public boolean hasReserveFor(long backlogBytes) {
+    return backlogBytes <= disk.reserveBytes;
+  }
+
   /** One group's log in this process. */
   final class Log implements GroupLog {
     private final int groupId;
@@ -140,6 +145,7 @@ final class MemoryLogStore implements LogStore {
     private long appliedIndex;
     private long corruptFirstIndex;
     private long corruptLastIndex = -1;
+    int maxRepairBytes;
     private boolean deleted;
 
     Log(int groupId, StoredLog stored) {
@@ -251,11 +257,15 @@ final class MemoryLogStore implements LogStore {
     @Override
     public void repairEntries(long firstIndex, List<LogEntry> entries) {
       assertThat(firstIndex).isEqualTo(corruptFirstIndex);
-      assertThat(entries).hasSize((int) (corruptLastIndex - firstIndex + 1));
+      assertThat(entries).hasSizeLessThanOrEqualTo((int) (corruptLastIndex - firstIndex + 1));
       for (int i = 0; i < entries.size(); i++) {
         assertThat(entries.get(i).payload()).isEqualTo(getEntry(firstIndex + i).payload());
       }
-      corruptLastIndex = -1;
+      maxRepairBytes = Math.max(maxRepairBytes, ReplicaLog.getSizeBytes(entries));
+      corruptFirstIndex += entries.size();
+      if (corruptFirstIndex > corruptLastIndex) {
+        corruptLastIndex = -1;
+      }
     }
 
     @Override

@@ -342,5 +342,6 @@ class RaftReplicationTest {
     waitUntilApplied(1, leader);
 
     assertThat(log.isCorrupt()).isFalse();
+    assertThat(log.maxRepairBytes).isLessThan(2 * RaftTestCluster.SMALL_LIMITS.maxMessageBytes());
   }
 }

@@ -126,6 +126,30 @@ final class StorageCorruptionTest {
   }
 
   @Test
+  void repairOfAnEmptiedSegmentRestoresItsIndexPoints() throws IOException {
+    node.restart(StorageConfig.TINY);
+    node.commitEntries(50);
+    node.waitForCheckpoint();
+    node.restart(StorageConfig.TINY);
+    String path =
+        SegmentInfo.DIRECTORY + "/" + node.disk.listDirectory(SegmentInfo.DIRECTORY).get(0);
+    try (Disk.File file = node.disk.openFile(path)) {
+      file.truncate(0);
+    }
+    for (long index = 1; index <= 50; index++) {
+      node.log.repairEntries(index, List.of(StorageFixture.createEntry(index)));
+      assertThat(node.readEntries(index)).isNotNull();
+    }
+
+    node.disk.corruptByte(path, findPayload(path, 2));
+
+    for (long index = 15; index <= 50; index++) {
+      assertThat(node.readEntries(index).entries().get(0).payload())
+          .isEqualTo(StorageFixture.createEntry(index).payload());
+    }
+  }
+
+  @Test
   void refusesNewerFormatWithoutCallingItCorrupt() throws IOException {
     node.restart(StorageConfig.TINY);
     node.process.kill();
