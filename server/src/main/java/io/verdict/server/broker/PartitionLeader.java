@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -375,6 +376,16 @@ final class PartitionLeader {
       return;
     }
     nextProducerSweepNanos = nowNanos + context.config().producerRecheckInterval().toNanos();
+    dropProducers(expiredOffset, context.producers()::pollFenced);
+    // A full registry may evict the answers to those checks before the next sweep.
+    context
+        .loop()
+        .schedule(
+            context.getTiming().getProducerCheckTimeoutNanos(),
+            () -> dropProducers(/* expiredOffset= */ 0, context.producers()::isKnownFenced));
+  }
+
+  private void dropProducers(long expiredOffset, Predicate<ProducerEpoch> isFenced) {
     List<ProducerEpoch> droppedProducers = new ArrayList<>();
     state.sequences.visitProducers(
         (producerId, sequenceState) -> {
@@ -382,7 +393,7 @@ final class PartitionLeader {
           boolean isObsolete =
               SequenceOwner.fromKey(producerId) instanceof SequenceOwner.Idempotent
                   ? sequenceState.lastBaseOffset() < expiredOffset
-                  : context.producers().pollFenced(producer);
+                  : isFenced.test(producer);
           if (isObsolete && !pendingSequences.containsKey(producerId)) {
             droppedProducers.add(producer);
           }

@@ -13,7 +13,10 @@ import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,20 +24,26 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's cache of the state log's answers about producer epochs, and the connection on
- * which each producer was last seen.
+ * One event loop's cache of the state log's answers about producer epochs, and the connections on
+ * which each producer was seen.
  */
 final class ProducerRegistry {
 
   private static final int WAITER_OVERHEAD_BYTES = 200;
   private static final long NO_CHECK = -1;
 
+  /** Above the number of paths that a producer can try within its silence timeout. */
+  private static final int MAX_CONNECTIONS_PER_PRODUCER = 8;
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final BrokerConfig config;
   private final long recheckNanos;
 
-  private final Map<ProducerEpoch, Producer> producers = new HashMap<>();
+  /** The least recently used entry is first. */
+  private final Map<ProducerEpoch, Producer> producers =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
   private final RequestTable<ProducerEpoch, Check> checks;
   private long nextCheckId;
   private long waitingBytes;
@@ -46,7 +55,27 @@ final class ProducerRegistry {
     boolean isFenced;
     long checkId = NO_CHECK;
     long checkNanos;
-    @Nullable Connection connection;
+
+    /** In active time. */
+    long lastUseNanos;
+
+    /**
+     * An abandoned connection may deliver old requests, and then its close, after its successor has
+     * opened. So the latest request does not identify the connection in use.
+     */
+    final List<Connection> connections = new ArrayList<>(0);
+
+    void addConnection(Connection connection) {
+      if (!connections.contains(connection)) {
+        connections.removeIf(previous -> !previous.isOpen());
+        if (connections.size() == MAX_CONNECTIONS_PER_PRODUCER) {
+          connections.remove(
+              Collections.min(
+                  connections, Comparator.comparingLong(Connection::getLastReceiveNanos)));
+        }
+        connections.add(connection);
+      }
+    }
   }
 
   /** An unanswered check, and the requests that wait for it in arrival order. */
@@ -84,7 +113,7 @@ final class ProducerRegistry {
    */
   @Nullable ErrorCode admitProducer(
       ProducerEpoch key, String principal, @Nullable Connection connection, long minCheckId) {
-    Producer producer = producers.get(key);
+    Producer producer = accessProducer(key);
     if (producer != null && producer.isFenced) {
       // A Kafka EndTxn goes on to read the outcome of a fenced epoch, which only its owner may.
       return producer.principal.equals(principal)
@@ -98,8 +127,8 @@ final class ProducerRegistry {
       return ErrorCode.NOT_AUTHORIZED;
     }
     // A request that waited for a check may come from a connection that has since been replaced.
-    if (connection != null && (producer.connection == null || connection.isOpen())) {
-      producer.connection = connection;
+    if (connection != null && (producer.connections.isEmpty() || connection.isOpen())) {
+      producer.addConnection(connection);
     }
     return ErrorCode.NONE;
   }
@@ -116,9 +145,14 @@ final class ProducerRegistry {
     waitingBytes += sizeBytes + WAITER_OVERHEAD_BYTES;
   }
 
+  boolean isKnownFenced(ProducerEpoch key) {
+    Producer producer = accessProducer(key);
+    return producer != null && producer.isFenced;
+  }
+
   /** Returns whether the epoch is known to be fenced, and starts a check if the answer is old. */
   boolean pollFenced(ProducerEpoch key) {
-    Producer producer = producers.get(key);
+    Producer producer = accessProducer(key);
     if (producer != null && producer.isFenced) {
       return true;
     }
@@ -129,30 +163,33 @@ final class ProducerRegistry {
   }
 
   /**
-   * Returns whether a native producer has disconnected or fallen silent.
+   * Returns whether a native producer has disconnected or fallen silent on every connection.
    *
    * @param leaderSinceNanos the active time at which the partition's leadership began. The producer
    *     has one silence timeout from then to reach the new leader
    */
   boolean isProducerLost(ProducerEpoch key, long leaderSinceNanos) {
-    Producer producer = producers.get(key);
-    Connection connection = producer == null ? null : producer.connection;
-    long lastSeenNanos = leaderSinceNanos;
-    if (connection != null && connection.getLastReceiveNanos() >= leaderSinceNanos) {
-      if (!connection.isOpen()) {
-        return true;
+    Producer producer = accessProducer(key);
+    long silenceStartNanos = loop.getActiveNanos() - getTiming().getProducerSilenceNanos();
+    boolean hasDisconnected = false;
+    if (producer != null) {
+      for (Connection connection : producer.connections) {
+        if (!connection.isOpen()) {
+          hasDisconnected |= connection.getLastReceiveNanos() >= leaderSinceNanos;
+        } else if (connection.getLastReceiveNanos() > silenceStartNanos) {
+          return false;
+        }
       }
-      lastSeenNanos = connection.getLastReceiveNanos();
     }
-    return loop.getActiveNanos() - lastSeenNanos >= getTiming().getProducerSilenceNanos();
+    return hasDisconnected || leaderSinceNanos <= silenceStartNanos;
   }
 
   /** Returns whether a native producer asks for the final offsets of a deferred transaction. */
   boolean canLocateWrites(ProducerEpoch key) {
-    Producer producer = producers.get(key);
+    Producer producer = accessProducer(key);
     return producer != null
-        && producer.connection != null
-        && producer.connection.getPeer().wireVersion() >= Versions.V2;
+        && !producer.connections.isEmpty()
+        && producer.connections.get(0).getPeer().wireVersion() >= Versions.V2;
   }
 
   void handleStatus(ProducerStatus status) {
@@ -171,6 +208,7 @@ final class ProducerRegistry {
         producer.isFenced |= status.error() == ErrorCode.PRODUCER_FENCED;
         producer.checkId = check.id;
         producer.checkNanos = loop.getMonotonicNanos();
+        producer.lastUseNanos = loop.getActiveNanos();
         finishCheck(check, ErrorCode.NONE);
       }
       default -> finishCheck(check, status.error());
@@ -184,9 +222,54 @@ final class ProducerRegistry {
         .forEach(check -> finishCheck(check, ErrorCode.NO_QUORUM));
     if (nowNanos >= nextEvictionNanos) {
       nextEvictionNanos = nowNanos + recheckNanos;
-      // Partition leaders renew the answers that they need at least every second interval.
-      producers.values().removeIf(producer -> nowNanos - producer.checkNanos > 4 * recheckNanos);
+      expireAnswers(nowNanos);
     }
+  }
+
+  /**
+   * An entry in use is renewed instead, since a producer without its connections counts as lost.
+   */
+  private void expireAnswers(long nowNanos) {
+    long minUseNanos = loop.getActiveNanos() - getMinIdleNanos();
+    Iterator<Map.Entry<ProducerEpoch, Producer>> entries = producers.entrySet().iterator();
+    while (entries.hasNext()) {
+      Map.Entry<ProducerEpoch, Producer> entry = entries.next();
+      Producer producer = entry.getValue();
+      // Partition leaders renew the answers that they need at least every second interval.
+      if (nowNanos - producer.checkNanos <= 4 * recheckNanos) {
+        continue;
+      }
+      if (producer.isFenced || producer.lastUseNanos < minUseNanos) {
+        entries.remove();
+      } else {
+        startCheck(entry.getKey());
+      }
+    }
+  }
+
+  /** Evicts the least recently used entry, or returns false if every entry is in use. */
+  private boolean evictIdleProducer() {
+    Iterator<Producer> entries = producers.values().iterator();
+    if (!entries.hasNext()
+        || loop.getActiveNanos() - entries.next().lastUseNanos <= getMinIdleNanos()) {
+      return false;
+    }
+    entries.remove();
+    return true;
+  }
+
+  /** A producer with an open transaction pings sooner, and a sweep reads its answers sooner. */
+  private long getMinIdleNanos() {
+    return getTiming().getProducerSilenceNanos() + getTiming().getProducerCheckTimeoutNanos();
+  }
+
+  /** Returns the entry of an epoch, if any, and marks it as used. */
+  private @Nullable Producer accessProducer(ProducerEpoch key) {
+    Producer producer = producers.get(key);
+    if (producer != null) {
+      producer.lastUseNanos = loop.getActiveNanos();
+    }
+    return producer;
   }
 
   /** Returns the running check of the epoch, or null if there are too many producers. */
@@ -196,7 +279,8 @@ final class ProducerRegistry {
       return running.state;
     }
     if (producers.size() + checks.getRequests().size() >= config.maxProducers()
-        && !producers.containsKey(key)) {
+        && !producers.containsKey(key)
+        && !evictIdleProducer()) {
       return null;
     }
     Check check = new Check(nextCheckId++, loop.getMonotonicNanos());
