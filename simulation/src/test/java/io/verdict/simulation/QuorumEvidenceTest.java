@@ -2,12 +2,15 @@ package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
 import io.verdict.testkit.history.Event.Result;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,40 @@ class QuorumEvidenceTest {
     for (int count = 0; count < 10; count++) {
       scenario.runFor(Duration.ofMillis(100));
       assertRefused();
+    }
+  }
+
+  @Test
+  void votesThatAPausedCandidateCountsLateAdmitNothing() {
+    List<String> candidateHosts = new ArrayList<>();
+    scenario.network.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof VoteResponse vote
+              && vote.granted()
+              && !vote.preVote()
+              && vote.groupId() == GroupIds.getShardGroupId(0)) {
+            candidateHosts.add(target);
+            return Duration.ofMillis(20).toNanos();
+          }
+          return 0;
+        });
+    scenario.deposeLeaders();
+    scenario.context.simulator.runUntil(() -> !candidateHosts.isEmpty(), Duration.ofSeconds(5));
+    List<SimulatedNode> voters = new ArrayList<>();
+    for (SimulatedNode node : scenario.cluster.controllers) {
+      if (node.getHost().equals(candidateHosts.get(0))) {
+        node.getProcess().pauseFor(Duration.ofMillis(3_500));
+      } else {
+        voters.add(node);
+      }
+    }
+    scenario.runFor(Duration.ofMillis(40));
+    voters.forEach(SimulatedNode::losePower);
+    scenario.runFor(Duration.ofMillis(2_400));
+
+    for (int count = 0; count < 40; count++) {
+      assertRefused();
+      scenario.runFor(Duration.ofMillis(100));
     }
   }
 

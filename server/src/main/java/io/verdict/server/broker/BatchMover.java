@@ -41,7 +41,7 @@ final class BatchMover {
     }
   }
 
-  /** Starts the copying, or continues it after a failed read. */
+  /** Starts the copying, or continues it after a failed read or a wait for disk space. */
   void moveBatches() {
     if (isWaiting || !leader.isActive()) {
       return;
@@ -49,6 +49,9 @@ final class BatchMover {
     // Retention may have deleted the batches of an aborted transaction.
     while (!sources.isEmpty() && !sources.firstEntry().getValue().isOpen()) {
       sources.pollFirstEntry();
+    }
+    if (!sources.isEmpty() && !leader.mayAppendCopy()) {
+      return;
     }
     isWaiting = true;
     if (sources.isEmpty()) {
@@ -67,7 +70,7 @@ final class BatchMover {
 
   private void appendCopies(@Nullable List<WriteEntry> writes) {
     isWaiting = false;
-    if (writes == null || !leader.isActive()) {
+    if (writes == null || !leader.isActive() || !leader.mayAppendCopy()) {
       return;
     }
     for (WriteEntry write : writes) {

@@ -36,20 +36,25 @@ final class BlockerSelector {
 
   /**
    * Returns the blockers to defer, each with its producer's later transactions. It stops at the
-   * first that must stay, since no reader gains from those behind it.
+   * first that must stay, since no reader gains from those behind it. A producer with pending
+   * writes is included, but must be selected again once they are applied.
    */
   List<List<PartitionTransaction>> selectMovableBlockers(Set<Long> deferredProducerIds) {
     List<List<PartitionTransaction>> selected = new ArrayList<>(0);
     int freeCount = context.deferrals().getFreeBlockerCount();
     for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
       PartitionTransaction first = transactions.get(0);
+      long producerId = first.id.producerId();
       freeCount -= transactions.size();
       if (freeCount < 0
           || !areEligible(transactions)
           || !transactions.stream().allMatch(this::mayDefer)
-          || !holdAllLaterWrites(transactions, leader.getSequenceState(first.id.producerId()))
-          || !context.deferrals().acquireDeferrals(transactions.size())) {
+          || !holdAllLaterWrites(transactions, state.sequences.getState(producerId))
+          || !context.deferrals().canAcquireDeferrals(transactions.size())) {
         break;
+      }
+      if (!leader.hasPendingWrites(producerId)) {
+        context.deferrals().acquireDeferrals(transactions.size());
       }
       selected.add(transactions);
     }
@@ -65,7 +70,6 @@ final class BlockerSelector {
     for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
       PartitionTransaction first = transactions.get(0);
       long producerId = first.id.producerId();
-      // A pending write prevents a deferral only until it is applied.
       boolean precedesEndedWrite =
           !holdAllLaterWrites(transactions, state.sequences.getState(producerId));
       // A leader change alone must not abort a transaction that its application holds open.

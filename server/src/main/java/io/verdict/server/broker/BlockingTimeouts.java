@@ -58,7 +58,6 @@ final class BlockingTimeouts {
       // It waits for a failover at most, and its call retries it.
       timeoutNanos = Math.min(timeoutNanos, timing.getHoldTimeoutNanos());
     }
-    long deferredNanos = blocker.placementNanos - blocker.openNanos;
-    return Math.max(timeoutNanos - deferredNanos, timing.getMinBlockingTimeoutNanos());
+    return Math.max(timeoutNanos - blocker.deferredNanos, timing.getMinBlockingTimeoutNanos());
   }
 }

@@ -1,6 +1,6 @@
 package io.verdict.server.broker;
 
-/** The highest base offsets at which a partition leader knows of committed batches. */
+/** The highest base offsets at which a replica knows of committed batches. */
 final class CommittedBatches {
   private long lastOffset;
   private long lastProducerId;
@@ -16,6 +16,11 @@ final class CommittedBatches {
       lastOffset = baseOffset;
       lastProducerId = producerId;
     }
+  }
+
+  void addBatches(CommittedBatches source) {
+    addBatch(source.lastProducerId, source.lastOffset);
+    otherOffset = Math.max(otherOffset, source.otherOffset);
   }
 
   long getLastOffset() {

@@ -26,6 +26,11 @@ final class Deferral {
   /** The writes of the producer's later transactions, in arrival order. */
   final ArrayDeque<HeldRequest> laterWrites = new ArrayDeque<>(0);
 
+  /** The earliest time at which the wait of one of those writes must end. */
+  long holdEndNanos = Long.MAX_VALUE;
+
+  long maxLaterSequence = -1;
+
   Phase phase = Phase.PROPOSED;
 
   /** Whether the transactions must take offsets again although none has committed. */
@@ -35,6 +40,11 @@ final class Deferral {
 
   /** The steps of a deferral, by what the leader has appended. */
   enum Phase {
+    /**
+     * The producer's new writes wait until its pending ones are applied. Only then are its
+     * transactions known, so there is no blocker yet.
+     */
+    DRAINING,
     /** The transactions have their offsets, and the first evidence is being read. */
     PROPOSED,
     DEFERRED,

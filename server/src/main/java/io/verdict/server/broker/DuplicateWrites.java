@@ -25,12 +25,9 @@ final class DuplicateWrites {
     partition
         .getWriteFinder()
         .findWrite(
-            request.getProducerId(),
+            new WriteFinder.Source(request.getProducerId(), state.epoch(), kind),
+            sequence,
             state.lastBaseOffset() + 1,
-            write ->
-                write.getKind() == kind
-                    && write.getEpoch() == state.epoch()
-                    && write.getSequence() <= sequence,
             kind == WriteKind.NATIVE
                 ? (original, isComplete) ->
                     callback.onComplete(

@@ -65,6 +65,8 @@ final class PartitionDeferrals {
 
   /** Continues the deferrals of earlier leaders. */
   void inheritDeferrals() {
+    committedBatches.addBatches(state.committedBatches);
+    schedulePollIfNeeded();
     for (PartitionTransaction transaction : state.getUndecidedTransactions()) {
       if (transaction.isDeferred()) {
         Deferral deferral = addBlocker(transaction);
@@ -200,14 +202,26 @@ final class PartitionDeferrals {
   }
 
   private void scanBlockers(long nowNanos) {
+    proposeDeferrals(nowNanos);
+    blockingTimeouts.checkBlockers(selector.selectImmovableBlockers(deferralsByProducer.keySet()));
+  }
+
+  private void proposeDeferrals(long nowNanos) {
     if (nowNanos >= nextProposalNanos
         && partition.getReplica().getAppendError() == ErrorCode.NONE) {
-      selector
-          .selectMovableBlockers(deferralsByProducer.keySet())
-          .forEach(transactions -> transactions.forEach(this::addBlocker));
+      selector.selectMovableBlockers(deferralsByProducer.keySet()).forEach(this::proposeDeferral);
       readOutcomeOfImmovableBlocker();
     }
-    blockingTimeouts.checkBlockers(selector.selectImmovableBlockers(deferralsByProducer.keySet()));
+  }
+
+  private void proposeDeferral(List<PartitionTransaction> transactions) {
+    long producerId = transactions.get(0).id.producerId();
+    if (leader.hasPendingWrites(producerId)) {
+      getOrCreateDeferral(producerId).phase = Phase.DRAINING;
+      leader.runAfterPendingWrites(error -> scheduleAdvance());
+    } else {
+      transactions.forEach(this::addBlocker);
+    }
   }
 
   void close(ErrorCode error) {
@@ -256,15 +270,18 @@ final class PartitionDeferrals {
                 deferral -> deferral.phase != Phase.DEFERRED || !deferral.laterWrites.isEmpty());
   }
 
+  private Deferral getOrCreateDeferral(long producerId) {
+    return deferralsByProducer.computeIfAbsent(
+        producerId,
+        unused ->
+            new Deferral(
+                producerId,
+                context.loop().getMonotonicNanos(),
+                scheduler.evidenceReader.getNextReadId()));
+  }
+
   private Deferral addBlocker(PartitionTransaction transaction) {
-    Deferral deferral =
-        deferralsByProducer.computeIfAbsent(
-            transaction.id.producerId(),
-            producerId ->
-                new Deferral(
-                    producerId,
-                    context.loop().getMonotonicNanos(),
-                    scheduler.evidenceReader.getNextReadId()));
+    Deferral deferral = getOrCreateDeferral(transaction.id.producerId());
     deferral.blockers.add(new Blocker(this, transaction));
     scheduler.addBlockerCount(1);
     return deferral;
@@ -276,8 +293,12 @@ final class PartitionDeferrals {
       return;
     }
     long nowNanos = context.loop().getMonotonicNanos();
+    boolean hasDrainedProducer = false;
     for (Deferral deferral : List.copyOf(deferralsByProducer.values())) {
-      if (deferral.phase == Phase.PROPOSED) {
+      if (deferral.phase == Phase.DRAINING && !leader.hasPendingWrites(deferral.producerId)) {
+        endDeferral(deferral);
+        hasDrainedProducer = true;
+      } else if (deferral.phase == Phase.PROPOSED) {
         advanceProposal(deferral, nowNanos);
       } else if (deferral.phase == Phase.DEFERRED) {
         advanceDeferred(deferral, nowNanos);
@@ -285,6 +306,9 @@ final class PartitionDeferrals {
       if (deferral.phase == Phase.MOVING) {
         advanceMove(deferral);
       }
+    }
+    if (hasDrainedProducer && isBlocked()) {
+      proposeDeferrals(nowNanos); // Before its held writes become pending.
     }
     releaseRequests(nowNanos);
     deferralsByProducer.values().forEach(deferral -> requestEvidence(deferral, nowNanos));
@@ -323,8 +347,10 @@ final class PartitionDeferrals {
       suspendProposals(nowNanos);
       deferral.isRevoked = true;
     }
-    HeldRequest laterWrite = deferral.laterWrites.peekFirst();
-    if (laterWrite != null && nowNanos > computeHoldEndNanos(deferral, laterWrite)) {
+    // The other producers' writes need memory too while they wait for evidence.
+    long holdEndNanos =
+        scheduler.isMemoryHalfUsed() ? getMinHoldEndNanos(deferral) : deferral.holdEndNanos;
+    if (!deferral.laterWrites.isEmpty() && nowNanos > holdEndNanos) {
       deferral.isRevoked = true;
     }
     if (deferral.hasTransaction(transaction -> transaction.isCommitKnown)) {
@@ -343,10 +369,9 @@ final class PartitionDeferrals {
    */
   private long computeHoldEndNanos(Deferral deferral, HeldRequest laterWrite) {
     TransactionTiming timing = scheduler.getTiming();
-    long minEndNanos = deferral.startNanos + timing.getHoldTimeoutNanos();
+    long minEndNanos = getMinHoldEndNanos(deferral);
     WriteRequest write = requireNonNull(laterWrite.write());
-    // The other producers' writes need memory too while they wait for evidence.
-    if (!write.carriesCommit() || scheduler.isMemoryHalfUsed()) {
+    if (!write.carriesCommit()) {
       return minEndNanos;
     }
     return Math.max(
@@ -354,6 +379,21 @@ final class PartitionDeferrals {
         Math.min(
             laterWrite.startNanos() + timing.getCommitHoldTimeoutNanos(write.timeoutMillis()),
             deferral.startNanos + context.config().blockingTimeout().toNanos()));
+  }
+
+  private long getMinHoldEndNanos(Deferral deferral) {
+    return deferral.startNanos + scheduler.getTiming().getHoldTimeoutNanos();
+  }
+
+  private void addLaterWrite(Deferral deferral, HeldRequest request) {
+    deferral.laterWrites.add(request);
+    long sequence = requireNonNull(request.write()).sequence();
+    // A retransmission does not shorten the wait of its original.
+    if (sequence > deferral.maxLaterSequence) {
+      deferral.maxLaterSequence = sequence;
+      deferral.holdEndNanos =
+          Math.min(deferral.holdEndNanos, computeHoldEndNanos(deferral, request));
+    }
   }
 
   /** Each proposal without evidence holds the writes for a timeout. */
@@ -442,7 +482,7 @@ final class PartitionDeferrals {
       boolean isDeferred =
           deferral.hasTransaction(transaction -> transaction.id.equals(write.transactionId()));
       if (!isDeferred || !deferral.laterWrites.isEmpty() || deferral.phase == Phase.MOVING) {
-        deferral.laterWrites.add(request);
+        addLaterWrite(deferral, request);
         // Writes are appended in sequence, so the two transactions would wait for each other.
         deferral.isRevoked |= isDeferred;
         return;

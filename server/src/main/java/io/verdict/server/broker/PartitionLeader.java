@@ -113,7 +113,8 @@ final class PartitionLeader {
 
   /** Notes that a transaction is still open, so the previous leader had not passed it either. */
   void confirmOpen(PartitionTransaction transaction) {
-    if (transaction.getFirstOffset() < inheritedEndOffset) {
+    // Readers have passed a deferred transaction, so it is no such bound.
+    if (transaction.hasOffsets() && transaction.getFirstOffset() < inheritedEndOffset) {
       inheritedEndOffset = transaction.getFirstOffset();
       partition.notifyChange();
     }
@@ -143,8 +144,16 @@ final class PartitionLeader {
     }
   }
 
+  /** Copies complete earlier work, but must leave a full disk the space for its checkpoints. */
+  boolean mayAppendCopy() {
+    return replica.getAppendError() == ErrorCode.NONE || context.deferrals().mayForceCopy();
+  }
+
   /** Gives a deferred batch the next offsets. */
   void appendCopy(WriteEntry original) {
+    if (replica.getAppendError() != ErrorCode.NONE) {
+      context.deferrals().recordForcedCopy(original.getBatchSize());
+    }
     Tracer.recordPosition(original.getTransactionId(), getGroupId(), nextOffset);
     lastWriteIndex = replica.appendEntry(original.encodeCopy(nextOffset, leaderEpoch));
     nextOffset += original.getRecordCount();

@@ -23,6 +23,9 @@ final class PartitionState {
   final KeyedRecords keyedRecords;
   final CompactedLog compactedLog;
 
+  /** No snapshot has these, since no transaction from a snapshot is deferred for them. */
+  final CommittedBatches committedBatches = new CommittedBatches();
+
   /** The open ones are in offset order, and the first of them holds the last stable offset. */
   private final TransactionTable unmarkedTransactions = new TransactionTable();
 
@@ -144,6 +147,9 @@ final class PartitionState {
       moveBatch(write, term, nowNanos);
       return null;
     }
+    if (!kind.isTransactional()) {
+      committedBatches.addBatch(write.getProducerId(), baseOffset);
+    }
     PartitionTransaction opened =
         kind.isTransactional() ? addToTransaction(write, term, nowNanos) : null;
     if (kind.isKeyed()) {
@@ -211,7 +217,7 @@ final class PartitionState {
     unmarkedTransactions.appendOpen(transaction);
   }
 
-  private void deferTransaction(TransactionId id) {
+  private void deferTransaction(TransactionId id, long nowNanos) {
     PartitionTransaction transaction = findTransaction(id);
     if (transaction == null || transaction.status == Status.COMMITTED) {
       throw new InvariantViolation("Deferral of " + id + ", which readers may have received");
@@ -221,6 +227,7 @@ final class PartitionState {
     transaction.deferBatches();
     if (unmarkedTransactions.removeOpen(transaction)) {
       deferredTransactions.put(id, transaction);
+      transaction.deferralStartNanos = nowNanos;
     }
   }
 
@@ -234,6 +241,7 @@ final class PartitionState {
     if (transaction.status == Status.ABORTED) {
       abortedBatches.addBatch(copy.getBaseOffset());
     } else if (deferredTransactions.remove(id) != null) {
+      transaction.deferredNanos += nowNanos - transaction.deferralStartNanos;
       placeTransaction(transaction, copy, term, nowNanos);
     }
   }
@@ -278,7 +286,7 @@ final class PartitionState {
     } else if (entry instanceof ControlEntry.DropProducers drop) {
       drop.producers().forEach(this::dropProducer);
     } else if (entry instanceof ControlEntry.DeferTransactions deferral) {
-      deferral.transactionIds().forEach(this::deferTransaction);
+      deferral.transactionIds().forEach(id -> deferTransaction(id, nowNanos));
     }
   }
 
@@ -308,6 +316,8 @@ final class PartitionState {
     }
     if (!committed) {
       hideBatches(transaction);
+    } else {
+      committedBatches.addBatch(transaction.id.producerId(), transaction.getLastOffset());
     }
     applyStableKeyedWrites();
   }

@@ -45,6 +45,12 @@ final class PartitionTransaction {
   /** The write sequence of that batch. */
   long firstSequence;
 
+  /** When this replica last applied its deferral, or loaded it from a snapshot. */
+  long deferralStartNanos;
+
+  /** The total duration of its deferrals that have ended. */
+  long deferredNanos;
+
   // The links of its TransactionTable.
   @Nullable PartitionTransaction nextInChain;
   @Nullable PartitionTransaction previousOpen;
@@ -74,6 +80,7 @@ final class PartitionTransaction {
     this.placedCount = batchCount;
     this.openNanos = openNanos;
     this.placementNanos = openNanos;
+    this.deferralStartNanos = openNanos;
   }
 
   boolean isOpen() {

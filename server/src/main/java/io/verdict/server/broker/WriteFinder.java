@@ -2,10 +2,11 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.net.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,18 +35,67 @@ final class WriteFinder {
     void onResult(@Nullable WriteEntry write, boolean isComplete);
   }
 
-  private static final class Search {
-    final long producerId;
-    final long endOffset;
-    final Predicate<WriteEntry> condition;
-    final Callback callback;
-    @Nullable WriteEntry match;
+  /** The writes that share one series of sequences, which ascends in the log. */
+  record Source(long producerId, int epoch, WriteKind kind) {}
 
-    Search(long producerId, long endOffset, Predicate<WriteEntry> condition, Callback callback) {
-      this.producerId = producerId;
-      this.endOffset = endOffset;
-      this.condition = condition;
-      this.callback = callback;
+  private record Search(
+      Source source, long sequence, boolean includesCopies, long endOffset, Callback callback) {}
+
+  /** The writes of one window that searches ask for. A write costs one lookup, however many do. */
+  private static final class WindowIndex {
+    private final Map<Source, NavigableMap<Long, Match>> matchesBySource = new HashMap<>();
+
+    private static final class Match {
+      @Nullable WriteEntry original;
+      @Nullable WriteEntry copy;
+    }
+
+    WindowIndex(List<Search> searches) {
+      searches.forEach(this::getOrCreateMatch);
+    }
+
+    void addWrite(WriteEntry write) {
+      boolean isCopy = write.getKind() == WriteKind.MOVED;
+      NavigableMap<Long, Match> matches =
+          matchesBySource.get(
+              new Source(
+                  write.getProducerId(),
+                  write.getEpoch(),
+                  isCopy ? WriteKind.NATIVE : write.getKind()));
+      Map.Entry<Long, Match> nearest =
+          matches == null ? null : matches.ceilingEntry(write.getSequence());
+      if (nearest == null) {
+        return;
+      }
+      if (!isCopy) {
+        nearest.getValue().original = write;
+      } else if (nearest.getKey() == write.getSequence()) {
+        nearest.getValue().copy = write;
+      }
+    }
+
+    /** Lets an original also answer the higher sequences that have no later one. */
+    void propagateOriginals() {
+      for (NavigableMap<Long, Match> matches : matchesBySource.values()) {
+        WriteEntry previous = null;
+        for (Match match : matches.values()) {
+          if (match.original == null) {
+            match.original = previous;
+          }
+          previous = match.original;
+        }
+      }
+    }
+
+    @Nullable WriteEntry findWrite(Search search) {
+      Match match = getOrCreateMatch(search);
+      return search.includesCopies && match.copy != null ? match.copy : match.original;
+    }
+
+    private Match getOrCreateMatch(Search search) {
+      return matchesBySource
+          .computeIfAbsent(search.source, unused -> new TreeMap<>())
+          .computeIfAbsent(search.sequence, unused -> new Match());
     }
   }
 
@@ -56,17 +106,25 @@ final class WriteFinder {
   }
 
   /**
-   * Finds a producer's latest applied write that meets {@code condition}.
+   * Finds the latest applied write of {@code source} that begins at or below {@code sequence}.
    *
    * @param endOffset no matching write begins at or above this offset
    */
-  void findWrite(
-      long producerId, long endOffset, Predicate<WriteEntry> condition, Callback callback) {
+  void findWrite(Source source, long sequence, long endOffset, Callback callback) {
+    addSearch(new Search(source, sequence, /* includesCopies= */ false, endOffset, callback));
+  }
+
+  /** As {@link #findWrite}, but prefers the latest copy of the write with {@code sequence}. */
+  void findWriteOrCopy(Source source, long sequence, long endOffset, Callback callback) {
+    addSearch(new Search(source, sequence, /* includesCopies= */ true, endOffset, callback));
+  }
+
+  private void addSearch(Search search) {
     if (waitingSearches.size() >= maxSearchCount) {
-      callback.onResult(null, /* isComplete= */ false);
+      search.callback.onResult(null, /* isComplete= */ false);
       return;
     }
-    waitingSearches.add(new Search(producerId, endOffset, condition, callback));
+    waitingSearches.add(search);
     if (!isRunning) {
       isRunning = true;
       loop.runBeforeFlush(this::startPass);
@@ -92,24 +150,16 @@ final class WriteFinder {
       endPass(searches, /* isComplete= */ true);
       return;
     }
-    Map<Long, List<Search>> searchesByProducer =
-        searches.stream().collect(Collectors.groupingBy(search -> search.producerId));
+    WindowIndex index = new WindowIndex(searches);
     partition
         .getReader()
         .scanWrites(
             startOffset,
             endOffset,
-            write -> {
-              for (Search search :
-                  searchesByProducer.getOrDefault(write.getProducerId(), List.of())) {
-                if (search.condition.test(write)) {
-                  search.match = write;
-                }
-              }
-            },
+            index::addWrite,
             isComplete -> {
               if (isComplete) {
-                searchWindow(reportMatches(searches), startOffset, offsetCount * 2);
+                searchWindow(reportMatches(searches, index), startOffset, offsetCount * 2);
               } else {
                 endPass(searches, /* isComplete= */ false);
               }
@@ -117,13 +167,15 @@ final class WriteFinder {
   }
 
   /** Returns the searches that have no match yet. */
-  private static List<Search> reportMatches(List<Search> searches) {
+  private static List<Search> reportMatches(List<Search> searches, WindowIndex index) {
+    index.propagateOriginals();
     List<Search> remainingSearches = new ArrayList<>();
     for (Search search : searches) {
-      if (search.match == null) {
+      WriteEntry write = index.findWrite(search);
+      if (write == null) {
         remainingSearches.add(search);
       } else {
-        search.callback.onResult(search.match, /* isComplete= */ true);
+        search.callback.onResult(write, /* isComplete= */ true);
       }
     }
     return remainingSearches;

@@ -79,14 +79,10 @@ final class WriteLocator {
     }
     partition
         .getWriteFinder()
-        .findWrite(
-            id.producerId(),
+        .findWriteOrCopy(
+            new WriteFinder.Source(id.producerId(), id.epoch(), WriteKind.NATIVE),
+            sequence,
             state.getNextOffset(),
-            // An earlier original ends the search for a write that does not exist.
-            write ->
-                write.getKind() == WriteKind.NATIVE
-                    ? write.getSequence() <= sequence
-                    : write.getKind() == WriteKind.MOVED && write.getSequence() == sequence,
             (write, isComplete) -> {
               if (write != null
                   && write.getSequence() == sequence

@@ -36,8 +36,16 @@ public final class LeadershipRegistry {
    */
   public Consumer<Replica> createListener(EventLoop loop) {
     return replica -> {
-      // A new leader has just received votes or committed an entry, which shows its quorum.
-      recordConfirmation(loop, replica, createConfirmation(loop, replica, replica.getTerm()));
+      // Its votes or acknowledgements show a quorum, but may be as old as the term.
+      long timeNanos = replica.getTermStartNanos();
+      Confirmation previous = confirmations.get(replica.getGroupId());
+      if (previous != null) {
+        timeNanos = Math.max(timeNanos, previous.timeNanos);
+      }
+      long delayNanos =
+          Math.max(0, timeNanos + confirmationIntervalNanos - loop.getMonotonicNanos());
+      recordConfirmation(
+          loop, replica, createConfirmation(replica, replica.getTerm(), timeNanos), delayNanos);
       gainListener.run();
     };
   }
@@ -60,19 +68,18 @@ public final class LeadershipRegistry {
     return leaderships;
   }
 
-  private static Confirmation createConfirmation(EventLoop loop, Replica replica, long term) {
-    return new Confirmation(
-        term, loop.getMonotonicNanos(), replica.getAppendError() == ErrorCode.DISK_FULL);
+  private static Confirmation createConfirmation(Replica replica, long term, long timeNanos) {
+    return new Confirmation(term, timeNanos, replica.getAppendError() == ErrorCode.DISK_FULL);
   }
 
-  private void recordConfirmation(EventLoop loop, Replica replica, Confirmation confirmation) {
+  private void recordConfirmation(
+      EventLoop loop, Replica replica, Confirmation confirmation, long delayNanos) {
     confirmations.set(replica.getGroupId(), confirmation);
-    loop.schedule(
-        confirmationIntervalNanos, () -> requestConfirmation(loop, replica, confirmation));
+    loop.schedule(delayNanos, () -> requestConfirmation(loop, replica, confirmation));
   }
 
   private void requestConfirmation(EventLoop loop, Replica replica, Confirmation previous) {
-    Confirmation next = createConfirmation(loop, replica, previous.term);
+    Confirmation next = createConfirmation(replica, previous.term, loop.getMonotonicNanos());
     replica.confirmLeadership(
         confirmed -> {
           if (!previous.equals(confirmations.get(replica.getGroupId()))) {
@@ -80,7 +87,11 @@ public final class LeadershipRegistry {
           }
           if (replica.isLeader() && replica.getTerm() == previous.term) {
             // A leader may outlast a failed confirmation, or be confirmed yet unable to commit.
-            recordConfirmation(loop, replica, confirmed && replica.hasQuorum() ? next : previous);
+            recordConfirmation(
+                loop,
+                replica,
+                confirmed && replica.hasQuorum() ? next : previous,
+                confirmationIntervalNanos);
           } else {
             confirmations.set(replica.getGroupId(), null);
           }

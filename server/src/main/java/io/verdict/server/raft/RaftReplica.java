@@ -47,6 +47,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   /** Whether the state machine has been told that this replica leads. */
   private boolean serving;
 
+  private long termStartNanos;
+
   private boolean closed;
 
   /** Whether this replica is in the host's flush queue. */
@@ -202,6 +204,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   /** Enters a later term. The caller waits for a sync if it makes a promise about that term. */
   void startTerm(long term, int votedFor) {
+    termStartNanos = host.getLoop().getMonotonicNanos();
     storage.setTermAndVote(term, votedFor);
     if (role instanceof Follower follower) {
       // An idle leader sends no append that could be rejected.
@@ -404,6 +407,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   @Override
   public long getTerm() {
     return storage.getCurrentTerm();
+  }
+
+  @Override
+  public long getTermStartNanos() {
+    return termStartNanos;
   }
 
   @Override

@@ -16,6 +16,9 @@ public interface Replica {
 
   long getTerm();
 
+  /** Returns the monotonic time at which this replica entered its term, before any vote request. */
+  long getTermStartNanos();
+
   /** Returns the leader of the current term, or -1 if it is unknown. */
   int getLeaderId();
 

@@ -40,6 +40,10 @@ final class BrokerProcess {
   private final BrokerFixture fixture;
   private final int nodeId;
   final SimulatedDisk disk;
+
+  /** Applies from the next start. */
+  StorageConfig storageConfig = StorageConfig.TINY;
+
   private long incarnationId;
   private @Nullable Incarnation incarnation;
 
@@ -128,7 +132,7 @@ final class BrokerProcess {
     Incarnation() throws IOException {
       process.attachDisk(disk);
       process.setLocalIdentity(getIdentity());
-      NodeStorage storage = NodeStorage.open(disk, process, process.getLoops(), StorageConfig.TINY);
+      NodeStorage storage = NodeStorage.open(disk, process, process.getLoops(), storageConfig);
       storage.enableCheckpoints();
       LoopContext context = new LoopContext(getIdentity(), loop, 0, 1, dispatcher, this);
       dispatcher.addCloseListener((connection, reason) -> connections.values().remove(connection));

@@ -6,14 +6,22 @@ import static io.verdict.server.broker.ScriptedControllers.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.BrokerMessage.Write;
+import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.EvidenceMessage.Finding;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.wal.StorageConfig;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -374,6 +382,181 @@ class DeferralTest {
     thirdProducer.pingForMillis(250);
 
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(share + 3);
+  }
+
+  @Test
+  void copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns() {
+    restartWithProductionStorage();
+    List<ScriptedProducer> importers =
+        LongStream.range(10, 14).mapToObj(this::createProducer).toList();
+    List<Write> writes = new ArrayList<>();
+    for (int round = 0; round < 15; round++) {
+      importers.forEach(importer -> writes.add(importer.writeValues("x".repeat(1_000_000))));
+      fixture.runForMillis(250);
+    }
+    otherProducer.commitValues("fast");
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 61);
+    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(300 << 20));
+    fixture.runUntil(
+        () -> fixture.getLeader().getReplica().getAppendError() == ErrorCode.DISK_FULL);
+
+    writes.forEach(write -> shard.pushOutcome(write.transactionId(), true));
+    fixture.runForMillis(5_000);
+    assertThat(fixture.getLeader().getLogEndOffset() - 61).isBetween(30L, 35L);
+
+    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(1L << 40));
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 121);
+  }
+
+  @Test
+  void costOfLocatingIsLinearInTheBatchCount() {
+    restartWithProductionStorage();
+    int batchCount = 40_000;
+    TransactionId id = new TransactionId(7, 1, 0, 0);
+    long startCpuNanos = getCpuNanos();
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      slowProducer.sendAndWait(
+          new Write(GROUP_ID, id, sequence, sequence, 900_000, createBatch("slow")));
+    }
+    otherProducer.commitValues("fast");
+    slowProducer.pingForMillis(250);
+    shard.pushOutcome(id, true);
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 2L * batchCount + 1);
+    long writeCpuNanos = getCpuNanos() - startCpuNanos;
+
+    List<Message> responses = slowProducer.getConnection().responses;
+    responses.clear();
+    startCpuNanos = getCpuNanos();
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      slowProducer.sendMessage(new LocateWrite(GROUP_ID, id, sequence, sequence));
+    }
+    fixture.runUntil(() -> responses.size() == batchCount);
+
+    // Both are linear in batchCount, so their ratio does not depend on the machine.
+    assertThat(getCpuNanos() - startCpuNanos).isLessThan(2 * writeCpuNanos);
+    for (Message response : responses) {
+      WriteLocation location = (WriteLocation) response;
+      assertThat(location.baseOffset()).isEqualTo(batchCount + 1 + location.writeSequence());
+    }
+  }
+
+  @Test
+  void newLeaderAbortsAnImmovableBlockerOfAQuietPartition() {
+    TransactionId id = slowProducer.writeValues("slow").transactionId();
+    slowProducer.commitValues("later");
+    otherProducer.commitValues("other");
+    slowProducer.pingForMillis(2_000);
+
+    fixture.changeLeader(1);
+    slowProducer.pingForMillis(10_500);
+
+    assertThat(shard.abortReasons).isEqualTo(Map.of(id, AbortReason.TIMED_OUT));
+    assertThat(fixture.readValues()).containsExactly("later", "other");
+  }
+
+  @Test
+  void newLeaderDefersTheBlockerOfAnEarlierPlainWrite() {
+    slowProducer.writeValues("slow");
+    slowProducer.pingForMillis(2_000);
+    shard.isReachable = false;
+    appendPlainBatch("plain");
+    slowProducer.pingForMillis(250);
+
+    fixture.changeLeader(1);
+    shard.isReachable = true;
+    slowProducer.pingForMillis(500);
+
+    assertThat(fixture.readValues()).containsExactly("plain");
+  }
+
+  @Test
+  void transactionThatAlwaysHasAPendingWriteIsDeferred() {
+    TransactionId id = slowProducer.writeValues("0").transactionId();
+    TransactionId otherId = otherProducer.writeValues("fast").transactionId();
+    fixture.simulator.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(10));
+    List<String> expected = new ArrayList<>(List.of("fast", "0"));
+    for (int sequence = 1; sequence < 100; sequence++) {
+      String value = Integer.toString(sequence);
+      expected.add(value);
+      slowProducer.sendMessage(new Write(GROUP_ID, id, sequence, 1, 60_000, createBatch(value)));
+      fixture.runForMillis(5);
+      shard.pushOutcome(otherId, true);
+    }
+    assertThat(fixture.readValues()).containsExactly("fast");
+
+    fixture.runForMillis(100);
+    shard.pushOutcome(id, true);
+    fixture.runForMillis(500);
+    assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void onlyDeferredTimeCountsTowardTheBlockingTimeout() {
+    TransactionId id = slowProducer.writeValues("slow").transactionId();
+    slowProducer.pingForMillis(12_000);
+    otherProducer.commitValues("fast");
+    slowProducer.pingForMillis(4_000);
+    slowProducer.commitValues("later");
+    otherProducer.commitValues("blocked");
+
+    slowProducer.pingForMillis(5_500);
+    assertThat(shard.abortReasons).isEmpty();
+    slowProducer.pingForMillis(1_000);
+    assertThat(shard.abortReasons).isEqualTo(Map.of(id, AbortReason.TIMED_OUT));
+  }
+
+  @Test
+  void flushBehindAHeldCommitWaitsAtMostOneSecond() {
+    deferTransaction();
+    Write commit = slowProducer.createWrite("commit");
+    PartitionLeader leader = Objects.requireNonNull(fixture.getLeader().getLeader());
+    WriteRequest request =
+        new WriteRequest(
+            WriteKind.NATIVE,
+            commit.transactionId(),
+            1,
+            1,
+            60_000,
+            commit.batch(),
+            (error, baseOffset) -> {},
+            /* carriesCommit= */ true,
+            /* hasUniqueSequences= */ true);
+    fixture.getLeaderNode().execute(() -> leader.handleWrite(request, leader.getSequenceState(7)));
+    slowProducer.pingForMillis(1_500);
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(2);
+
+    slowProducer.sendMessage(slowProducer.createWrite(2, 1, createBatch("flush")));
+    slowProducer.pingForMillis(1_000);
+
+    assertThat(fixture.getLeader().getLogEndOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void deferredTransactionDoesNotBoundThePreviousLeadersStableOffset() {
+    TransactionId id = deferTransaction().transactionId();
+    otherProducer.commitValues("unmarked");
+    fixture.getLeaderNode().losePower();
+    shard.isReachable = false;
+    fixture.changeLeader(1);
+    Partition partition = fixture.getLeader();
+
+    // As the monitor does when only the shard of the deferred transaction is available.
+    PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
+    PartitionTransaction deferred =
+        Objects.requireNonNull(partition.getState().findTransaction(id));
+    fixture.getLeaderNode().execute(() -> leader.confirmOpen(deferred));
+    fixture.runForMillis(1);
+
+    assertThat(partition.hasResolvedInheritedTransactions()).isFalse();
+  }
+
+  private void restartWithProductionStorage() {
+    fixture.nodes.forEach(node -> node.storageConfig = StorageConfig.createForHeap(384 << 20));
+    fixture.restartAllNodes();
+  }
+
+  private static long getCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private ScriptedProducer createProducer(long producerId) {
