@@ -12,5 +12,5 @@ where the cost is stated. A batch that reaches its leader before the decision ca
 | `TRANSACTION_ABORTABLE` after a commit | The Java client would pass it to the repeated commit, which had succeeded. The error is a fatal one instead |
 | Acknowledge and discard the batch | It loses an acknowledged record |
 
-Tests: `RegisteredTransactionTest.refusesNewBatchesAfterItsCommit` and `refusesNewBatchesAfterFencing`. Two differential scenarios and
-`KafkaProtocolIT.abortsATransactionAcrossTheRecreationOfItsTopic` had expected the acknowledgement of a late batch.
+Tests: `RegisteredTransactionTest.refusesNewBatchesAfterItsCommit` and `refusesNewBatchesAfterFencing`. Two differential scenarios
+had expected the acknowledgement of a late batch.

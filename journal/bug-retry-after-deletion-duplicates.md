@@ -8,6 +8,8 @@ now succeeds, on a compacted topic too: with its offset if it is the latest batc
 may reuse sequences, and would lose records, so they are still refused. Digests in the sequence state were rejected: they change the partition
 snapshot, and must be computed for every batch.
 
+A first version also accepted a batch that a compacted log's digest proved to differ from the producer's last one. A simulator seed found that.
+
 A retry was also refused after `max.message.bytes` was lowered, or compaction required keys. A batch with used sequences is now exempt from both.
 
 Tests: `IdempotentSequenceTest.retryOfADeletedBatchSucceeds` and `retryIsExemptFromAChangedSetting`.

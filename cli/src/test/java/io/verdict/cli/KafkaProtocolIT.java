@@ -300,12 +300,29 @@ class KafkaProtocolIT {
     assertThat(produceTransactional("recreated", producerId, 0).errorCode()).isZero();
     admin.deleteTopic("recreated");
     createTopic("recreated", 1);
-    assertThat(Errors.forCode(produceTransactional("recreated", producerId, 0).errorCode()))
-        .as("a write before or after the deleted partition's abort request")
-        .isIn(Errors.NONE, Errors.TRANSACTION_ABORTABLE);
+    assertThat(produceTransactional("recreated", producerId, 0).errorCode()).isZero();
 
     assertThat(endTransaction("recreated", producerId, 0, true).errorCode())
         .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
+  }
+
+  @Test
+  void commitsAResumedTransactionWithoutItsDeletedTopic() throws IOException {
+    createTopic("resumed", 1);
+    long producerId = initProducer("resumed");
+    assertThat(produceTransactional("resumed", producerId, 0).errorCode()).isZero();
+    admin.deleteTopic("resumed");
+
+    createTopic("resumed", 1);
+    assertThat(produceTransactional("resumed", producerId, 0).errorCode()).isZero();
+    assertThat(endTransaction("resumed", producerId, 0, true).errorCode())
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
+
+    EndTxnResponseData response =
+        client.exchangeRequest(
+            createEnd("resumed", producerId, 0, true), 4, EndTxnResponseData.class);
+
+    assertThat(response.errorCode()).isZero();
   }
 
   @Test

@@ -139,6 +139,14 @@ class TransactionV1Test {
   }
 
   @Test
+  void commitIsAbortedAfterATopicDeletion() {
+    writeRecord();
+    scenario.performOperation(new AdminOperation.DeleteTopic(PARTITION.topic()));
+
+    assertThat(commitTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
   void abortFailsAfterACommitWithALostResponse() {
     writeRecord();
     commitTransaction();

@@ -374,6 +374,14 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage, NodeOnly {}
 
   /**
+   * Commits a Kafka transaction whose {@link CommitTransaction} got UNKNOWN_TOPIC, without its
+   * deleted partitions. Only a shard of cluster version 3 gives that answer.
+   */
+  @Tag(104)
+  record CommitRemainingPartitions(TransactionId transactionId)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /**
    * The latest epoch of a transactional id.
    *
    * @param latestTransaction the epoch's last transaction on its home shard that is decided, or

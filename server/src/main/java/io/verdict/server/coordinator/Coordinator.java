@@ -12,6 +12,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
+import io.verdict.protocol.message.CoordinatorMessage.CommitRemainingPartitions;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
@@ -200,6 +201,9 @@ public final class Coordinator {
                 Shards.getHomeShard(message.producerId(), shardCount),
                 leader -> leader.currentTransactions().handleRequest(connection, message),
                 error -> connection.send(CurrentTransaction.createEmpty(message, error))));
+    dispatcher.register(
+        CommitRemainingPartitions.class,
+        (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
         RegisterTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));

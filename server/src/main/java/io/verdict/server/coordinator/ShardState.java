@@ -190,6 +190,8 @@ final class ShardState {
       if (ordered.registersTransactions()) {
         registry.trackEpoch(ordered.open().producerId());
       }
+    } else if (record instanceof StateRecord.MarkIncomplete mark) {
+      registry.markIncomplete(mark.transactionId());
     } else if (record instanceof StateRecord.RegisterTransaction register) {
       if (isUndecided(register.registration().transactionId())) {
         registry.addRegistration(register.registration());

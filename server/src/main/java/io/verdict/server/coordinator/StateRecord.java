@@ -116,4 +116,8 @@ public sealed interface StateRecord {
   /** Adds to the registration of an undecided transaction, and is ignored for any other. */
   @Tag(51)
   record RegisterTransaction(TransactionRegistration registration) implements StateRecord {}
+
+  /** Notes that a partition of a registered transaction was deleted, without deciding it. */
+  @Tag(52)
+  record MarkIncomplete(TransactionId transactionId) implements StateRecord {}
 }

@@ -1,7 +1,6 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
@@ -180,7 +179,7 @@ final class TransactionDecider {
       appendAbort(pending, AbortReason.DUPLICATE_KEY, committed.winner());
     } else if (keyRecord != null) {
       appendAbort(pending, AbortReason.KEY_CLOSED, null);
-    } else if (hasDeletedParticipant(pending)) {
+    } else if (!request.omitsDeletedPartitions() && hasDeletedParticipant(pending)) {
       appendAbort(pending, AbortReason.WRITE_FAILED, null);
     } else {
       LongConsumer onCommit = index -> completeDecision(pending, new Decision.Commit(index));
@@ -195,10 +194,10 @@ final class TransactionDecider {
 
   /** A Kafka producer names no participants, but they are registered or have inquired. */
   private boolean hasDeletedParticipant(PendingDecision pending) {
-    TransactionRegistration registration =
-        state.getRegistry().findRegistration(pending.request.id());
-    for (int groupId :
-        registration == null ? pending.participantGroupIds : registration.groupIds()) {
+    if (state.getRegistry().hasDeletedPartition(pending.request.id(), metadata)) {
+      return true;
+    }
+    for (int groupId : pending.participantGroupIds) {
       if (metadata.isPartitionDeleted(groupId)) {
         return true;
       }

@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -21,6 +22,7 @@ final class TransactionManager {
   private final DecisionResponder responder;
   private final int maxPendingRequests;
   private final Authorizer authorizer;
+  private final ClusterMetadata metadata;
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
   private final TransactionDecider decider;
@@ -42,6 +44,7 @@ final class TransactionManager {
     this.responder = responder;
     this.maxPendingRequests = maxPendingRequests;
     authorizer = context.authorizer();
+    metadata = context.cluster().getMetadata();
     commitQueue =
         new CommitQueue(context.loop(), log, responder, maxPendingRequests, this::handleRequest);
     inquiries = new InquiryTable(maxPendingRequests);
@@ -112,7 +115,9 @@ final class TransactionManager {
   }
 
   private void handleUndecided(TransactionRequest request, boolean confirmed) {
-    if (request instanceof TransactionRequest.Commit commit) {
+    if (concernsDeletedPartition(request)) {
+      handleIncomplete(request, confirmed);
+    } else if (request instanceof TransactionRequest.Commit commit) {
       if (!commit.awaitsInquiry()
           || state.getRegistry().hasWrites(commit.id())
           || hasInquirer(commit.id())) {
@@ -135,19 +140,50 @@ final class TransactionManager {
     }
   }
 
+  /** Matches a Java producer's commit after a topic's deletion, and that topic's abort request. */
+  private boolean concernsDeletedPartition(TransactionRequest request) {
+    if (request instanceof TransactionRequest.Commit commit) {
+      return commit.awaitsInquiry()
+          && state.getRegistry().hasDeletedPartition(request.id(), metadata);
+    }
+    return request instanceof TransactionRequest.Abort abort
+        && abort.reason() == AbortReason.WRITE_FAILED
+        && abort.requester() instanceof Requester.Partition
+        && state.getRegistry().hasWrites(request.id());
+  }
+
+  /**
+   * Refuses the producer's commit permanently, but leaves the transaction undecided. Its producer
+   * aborts it, whereas Flink cannot write it again, and commits its remaining partitions.
+   */
+  private void handleIncomplete(TransactionRequest request, boolean confirmed) {
+    if (!state.getRegistry().isIncomplete(request.id())) {
+      appendAndRepeat(request, new StateRecord.MarkIncomplete(request.id()));
+    } else if (request.requester() instanceof Requester.Client) {
+      reportAbsence(request, ErrorCode.UNKNOWN_TOPIC, confirmed);
+    }
+  }
+
   private void appendRegistration(TransactionRequest.Register request) {
+    ErrorCode error = state.getRegistry().getCapacityError(request.id());
+    if (error == ErrorCode.NONE) {
+      appendAndRepeat(request, new StateRecord.RegisterTransaction(request.registration()));
+    } else {
+      responder.sendUndecided(request, error);
+    }
+  }
+
+  /** Handles {@code request} again once {@code record} is applied. */
+  private void appendAndRepeat(TransactionRequest request, StateRecord record) {
     ErrorCode error =
         log.getWaitingTaskCount() < maxPendingRequests
             ? log.getAdmissionError()
             : ErrorCode.OVERLOADED;
-    if (error == ErrorCode.NONE) {
-      error = state.getRegistry().getCapacityError(request.id());
-    }
     if (error != ErrorCode.NONE) {
       responder.sendUndecided(request, error);
       return;
     }
-    log.appendRecord(new StateRecord.RegisterTransaction(request.registration()));
+    log.appendRecord(record);
     // The record's commit confirms the leadership.
     log.runAfterCommit(() -> handleRequest(request, true));
   }

@@ -4,11 +4,14 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +31,21 @@ final class TransactionRegistry {
   private final Long2ObjectHashMap<List<TransactionRegistration>> registrationsByProducerId =
       new Long2ObjectHashMap<>();
 
+  private final Set<TransactionId> incompleteIds = new LinkedHashSet<>();
   private int itemCount;
 
   /** The stored form. */
-  record Image(long[] trackedProducerIds, List<TransactionRegistration> registrations) {
-    static final Image EMPTY = new Image(new long[0], List.of());
+  record Image(
+      long[] trackedProducerIds,
+      List<TransactionRegistration> registrations,
+      List<TransactionId> incompleteIds) {
+    static final Image EMPTY = new Image(new long[0], List.of(), List.of());
   }
 
   TransactionRegistry(Image image) {
     Arrays.stream(image.trackedProducerIds()).forEach(this::trackEpoch);
     image.registrations().forEach(this::addRegistration);
+    incompleteIds.addAll(image.incompleteIds());
   }
 
   boolean isEmpty() {
@@ -85,12 +93,31 @@ final class TransactionRegistry {
     return itemCount < MAX_ITEM_COUNT ? ErrorCode.NONE : ErrorCode.OVERLOADED;
   }
 
+  boolean isIncomplete(TransactionId id) {
+    return !incompleteIds.isEmpty() && incompleteIds.contains(id);
+  }
+
+  /** Returns whether the log or {@code metadata} shows that a registered partition was deleted. */
+  boolean hasDeletedPartition(TransactionId id, ClusterMetadata metadata) {
+    TransactionRegistration registration = findRegistration(id);
+    return registration != null
+        && (isIncomplete(id)
+            || Arrays.stream(registration.groupIds()).anyMatch(metadata::isPartitionDeleted));
+  }
+
+  void markIncomplete(TransactionId id) {
+    if (findRegistration(id) != null) {
+      incompleteIds.add(id);
+    }
+  }
+
   void trackEpoch(long producerId) {
     registrationsByProducerId.put(producerId, new ArrayList<>(1));
   }
 
   void removeEpoch(long producerId) {
-    getRegistrations(producerId).forEach(removed -> itemCount -= countItems(removed));
+    List.copyOf(getRegistrations(producerId))
+        .forEach(removed -> removeTransaction(removed.transactionId()));
     registrationsByProducerId.remove(producerId);
   }
 
@@ -107,15 +134,21 @@ final class TransactionRegistry {
                 .distinct()
                 .toArray(),
             Math.max(known.timeoutMillis(), added.timeoutMillis()));
-    removeTransaction(id);
+    removeRegistration(id);
     getRegistrations(id.producerId()).add(merged);
     itemCount += countItems(merged);
   }
 
   void removeTransaction(TransactionId id) {
+    removeRegistration(id);
+    incompleteIds.remove(id);
+  }
+
+  private void removeRegistration(TransactionId id) {
     TransactionRegistration removed = findRegistration(id);
     if (removed != null) {
       getRegistrations(id.producerId()).remove(removed);
+
       itemCount -= countItems(removed);
     }
   }
@@ -125,7 +158,8 @@ final class TransactionRegistry {
     Arrays.sort(producerIds);
     return new Image(
         producerIds,
-        Arrays.stream(producerIds).mapToObj(this::getRegistrations).flatMap(List::stream).toList());
+        Arrays.stream(producerIds).mapToObj(this::getRegistrations).flatMap(List::stream).toList(),
+        List.copyOf(incompleteIds));
   }
 
   private static int countItems(TransactionRegistration registration) {

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
+import io.verdict.protocol.message.CoordinatorMessage.CommitRemainingPartitions;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
@@ -42,6 +43,7 @@ sealed interface TransactionRequest {
    * Commits the transaction, unless it is decided.
    *
    * @param awaitsInquiry whether the transaction must first be known to have a write
+   * @param omitsDeletedPartitions whether it commits even if a participant was deleted
    */
   record Commit(
       Requester requester,
@@ -49,7 +51,8 @@ sealed interface TransactionRequest {
       int[] participantGroupIds,
       @Nullable String idempotencyKey,
       @Nullable KeyAge keyAge,
-      boolean awaitsInquiry)
+      boolean awaitsInquiry,
+      boolean omitsDeletedPartitions)
       implements TransactionRequest {
     @Override
     public boolean hasValidArguments(int shardCount) {
@@ -134,7 +137,8 @@ sealed interface TransactionRequest {
         message.idempotencyKey(),
         keyAge,
         // A node commits for a Kafka producer, which names no participants.
-        message.participantGroupIds().length == 0 && connection.getPeer().node() != null);
+        message.participantGroupIds().length == 0 && connection.getPeer().node() != null,
+        /* omitsDeletedPartitions= */ false);
   }
 
   static TransactionRequest fromMessage(Connection connection, CommitEvenIfEmpty message) {
@@ -144,7 +148,19 @@ sealed interface TransactionRequest {
         new int[0],
         null,
         null,
-        /* awaitsInquiry= */ false);
+        /* awaitsInquiry= */ false,
+        /* omitsDeletedPartitions= */ false);
+  }
+
+  static TransactionRequest fromMessage(Connection connection, CommitRemainingPartitions message) {
+    return new Commit(
+        new Requester.Client(connection),
+        message.transactionId(),
+        new int[0],
+        null,
+        null,
+        /* awaitsInquiry= */ false,
+        /* omitsDeletedPartitions= */ true);
   }
 
   static TransactionRequest fromMessage(Connection connection, AbortTransaction message) {

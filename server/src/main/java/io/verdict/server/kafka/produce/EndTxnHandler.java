@@ -1,5 +1,6 @@
 package io.verdict.server.kafka.produce;
 
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
@@ -102,7 +103,9 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   private void handleStatus(
       KafkaRequest request, EndTxnRequestData data, @Nullable TransactionStatus status) {
     Decision decision = status == null ? null : status.decision();
-    if (decision == null) {
+    if (status != null && status.error() == ErrorCode.UNKNOWN_TOPIC && data.committed()) {
+      handleDeletedTopic(request, data, status.transactionId());
+    } else if (decision == null) {
       sendError(request, CoordinatorRequests.convertFailure(status));
     } else if (decision.isCommitted() && !data.committed()) {
       sendError(request, Errors.INVALID_TXN_STATE);
@@ -116,6 +119,15 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       sendNextEpoch(request, data.producerId(), data.producerEpoch() + 1);
     } else {
       rollOverEpoch(request, data);
+    }
+  }
+
+  /** A producer can abort and write its records again, but a process that resumes cannot. */
+  private void handleDeletedTopic(KafkaRequest request, EndTxnRequestData data, TransactionId id) {
+    if (isResumed(request)) {
+      loop.shards.commitRemainingPartitions(id, status -> handleStatus(request, data, status));
+    } else {
+      sendError(request, Errors.TRANSACTION_ABORTABLE);
     }
   }
 

@@ -7,6 +7,7 @@ import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
+import io.verdict.protocol.message.CoordinatorMessage.CommitRemainingPartitions;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
@@ -132,6 +133,16 @@ public final class ShardClient {
             ? new CommitTransaction(id, NO_PARTICIPANTS, null)
             : new AbortTransaction(id, NO_PARTICIPANTS, AbortReason.REQUESTED);
     addRequest(id, id.shard(), message, response -> callback.accept((TransactionStatus) response));
+  }
+
+  /** Proposes to commit a transaction whose commit got UNKNOWN_TOPIC. */
+  public void commitRemainingPartitions(
+      TransactionId id, Consumer<@Nullable TransactionStatus> callback) {
+    addRequest(
+        id,
+        id.shard(),
+        new CommitRemainingPartitions(id),
+        response -> callback.accept((TransactionStatus) response));
   }
 
   /** Proposes to commit a transaction that may have no record, and reports the log's outcome. */
