@@ -118,9 +118,10 @@ record RocksDbDirectory(Path path, DBOptions databaseOptions, ColumnFamilyOption
   IOException translateFailure(RocksDBException failure) {
     String message = "The key-value store " + path + " failed: " + failure.getMessage();
     Status status = failure.getStatus();
-    // EDQUOT, and ENOSPC of an options file, have no subcode.
+    // EDQUOT, ENOSPC of an options file and the file manager's limit have no such subcode.
     if ((status != null && status.getSubCode() == Status.SubCode.NoSpace)
-        || DiskSpace.isNoSpaceError(failure)) {
+        || DiskSpace.isNoSpaceError(failure)
+        || message.contains("Max allowed space was reached")) {
       return new DiskFullException(message);
     }
     boolean isCorrupt =

@@ -40,6 +40,7 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.SstFileReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +69,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   private final RocksDbDirectory databaseDirectory;
   private final ColumnFamilyOptions tableOptions;
   private final DBOptions databaseOptions;
+  private final SstFileManager fileManager;
   private final Executor lookupThreads;
   private final RocksDbImporter importer;
   private final RocksDbImporter flushImporter;
@@ -99,11 +101,13 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
       DBOptions databaseOptions,
       ColumnFamilyOptions tableOptions,
       ColumnFamilyOptions flushOptions,
+      SstFileManager fileManager,
       Executor lookupThreads)
       throws IOException {
     this.directory = directory;
     this.databaseOptions = databaseOptions;
     this.tableOptions = tableOptions;
+    this.fileManager = fileManager;
     this.lookupThreads = lookupThreads;
     databaseDirectory = new RocksDbDirectory(directory, databaseOptions, tableOptions);
     importer =
@@ -131,7 +135,9 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
     RocksDbDirectory.OpenDatabase opened;
     try {
       checkSpaceToOpen();
+      updateCompactionLimit();
       opened = databaseDirectory.openDatabase(false);
+      updateCompactionLimit();
       isReadOnly = false;
     } catch (DiskFullException full) {
       if (!databaseDirectory.hasDatabase()) {
@@ -229,6 +235,7 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
             () -> {
               ColumnFamilyHandle table = openTable(tableId);
               Path source = Files.move(file, databaseDirectory.getIngestionPath(), ATOMIC_MOVE);
+              updateCompactionLimit();
               database.ingestExternalFile(table, List.of(source.toString()), options);
               return true;
             });
@@ -493,6 +500,12 @@ final class RocksDbStore implements KeyValueStore, KeyValueStore.StoreFiles {
   /** A change of tables that runs out of space may still take effect, so it is not attempted. */
   private void checkMetadataSpace() throws IOException {
     checkUsableBytes(METADATA_SPACE_BYTES);
+  }
+
+  /** A compaction that does not fit would fill the disk, and again after each reopening. */
+  private void updateCompactionLimit() throws IOException {
+    // A limit of 0 would mean none.
+    fileManager.setMaxAllowedSpaceUsage(fileManager.getTotalSize() + getUsableBytes() + 1);
   }
 
   private void checkSpaceToOpen() throws IOException {

@@ -21,9 +21,12 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
 
 /**
@@ -54,6 +57,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
 
   private static final int MAX_CACHE_SHARD_BITS = 6;
 
+  /** The free space that a compaction must leave, or else it is postponed. */
+  private static final long COMPACTION_MARGIN_BYTES = 32L << 20;
+
   static {
     RocksDbLibrary.loadLibrary(null);
   }
@@ -63,6 +69,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final RecoveryBlocker recoveryBlocker = new RecoveryBlocker();
   private final CompressionOptions compression = new CompressionOptions().setLevel(1);
+  private final SstFileManager fileManager = createFileManager();
   private final CompactionOptionsUniversal compaction;
   private final DBOptions databaseOptions;
   private final ColumnFamilyOptions tableOptions;
@@ -96,6 +103,8 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             .setAllowFAllocate(false)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setStatsDumpPeriodSec(0)
+            .setSstFileManager(fileManager)
+            .setMaxLogFileSize(1 << 20)
             .setKeepLogFileNum(2);
     tableOptions =
         new ColumnFamilyOptions()
@@ -104,6 +113,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
             .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
+            // A postponed compaction must not stall a checkpoint.
+            .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+            .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
             .setTargetFileSizeBase(256L << 20)
             .setTableFormatConfig(createTableFormat().setPartitionFilters(true));
     // A flushed file is small and short-lived. An unpartitioned filter has fewer cache misses.
@@ -111,6 +123,16 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
         new ColumnFamilyOptions(tableOptions)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setTableFormatConfig(createTableFormat());
+  }
+
+  private static SstFileManager createFileManager() {
+    try {
+      SstFileManager manager = new SstFileManager(Env.getDefault());
+      manager.setCompactionBufferSize(COMPACTION_MARGIN_BYTES);
+      return manager;
+    } catch (RocksDBException failure) {
+      throw new IllegalStateException("Cannot create RocksDB's file manager", failure);
+    }
   }
 
   private BlockBasedTableConfig createTableFormat() {
@@ -135,6 +157,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             databaseOptions,
             tableOptions,
             flushOptions,
+            fileManager,
             lookupThreads);
     stores.add(store);
     return new BufferedStore(store);
@@ -154,6 +177,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
     tableOptions.close();
     flushOptions.close();
     databaseOptions.close();
+    fileManager.close();
     compaction.close();
     compression.close();
     recoveryBlocker.close();

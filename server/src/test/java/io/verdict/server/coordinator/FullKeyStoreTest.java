@@ -9,6 +9,7 @@ import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.KeyValueStore.Entry;
 import io.verdict.server.coordinator.StoreScanner.AppliedEntry;
 import io.verdict.server.raft.StateMachine.Chunk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +84,42 @@ class FullKeyStoreTest {
     store.dropTable(TABLE_ID);
 
     assertThat(store.getTableIds()).isEmpty();
+  }
+
+  @Test
+  void compactionThatDoesNotFitNeitherFillsTheDiskNorBlocksCheckpoints() throws Exception {
+    int fileCount = 40; // Above the default threshold of a write stall.
+    fileSystem.limitUsableBytes(11 << 20);
+    for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
+      store.putEntries(
+          TABLE_ID, createEntries(fileIndex).subList(0, fileIndex < 8 ? ENTRY_COUNT : 2));
+      store.flushWrites();
+    }
+    Path storeDirectory = store.getFiles().getDirectory();
+    while (!Files.readString(storeDirectory.resolve("LOG")).contains("compaction error")) {
+      Thread.sleep(20);
+    }
+    assertThat(Files.readString(storeDirectory.resolve("LOG"))).doesNotContain("No space left");
+    store.getFiles().createCheckpoint(fileSystem.getRoot().resolve("checkpoint"));
+  }
+
+  @Test
+  void postponedCompactionRunsOnceSpaceReturns() throws Exception {
+    fileSystem.limitUsableBytes(11 << 20);
+    for (int fileIndex = 0; fileIndex < 9; fileIndex++) {
+      if (fileIndex == 8) {
+        fileSystem.freeSpace();
+      }
+      store.putEntries(TABLE_ID, createEntries(fileIndex));
+      store.flushWrites();
+    }
+
+    File storeDirectory = store.getFiles().getDirectory().toFile();
+    while (storeDirectory.list((parent, name) -> name.endsWith(".sst")).length >= 8) {
+      Thread.sleep(20);
+    }
+    assertThat(store.scanEntries(TABLE_ID, new byte[0], Integer.MAX_VALUE))
+        .hasSize(9 * ENTRY_COUNT);
   }
 
   /** A replica with {@code appliedIndex} 0 copies files, and any other one records. */
