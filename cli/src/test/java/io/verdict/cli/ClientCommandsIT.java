@@ -78,7 +78,7 @@ class ClientCommandsIT {
             .asText();
 
     for (String key : new String[] {handle, handle.substring(1)}) {
-      assertThat(runError(ExitCode.ERROR, "txn commit --record orders:k:v --key " + key))
+      assertThat(runError(ExitCode.USAGE, "txn commit --record orders:k:v --key " + key))
           .contains("resembles a handle");
     }
   }
