@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.Announcement;
+import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.RaftMessage.VoteResponse;
 import io.verdict.testkit.history.Event.Api;
@@ -53,7 +54,7 @@ class QuorumEvidenceTest {
   }
 
   @Test
-  void votesThatAPausedCandidateCountsLateAdmitNothing() {
+  void votesThatAPausedCandidateCountsLateAreOldEvidence() {
     List<String> candidateHosts = new ArrayList<>();
     scenario.network.setInterceptor(
         (source, target, message) -> {
@@ -68,6 +69,7 @@ class QuorumEvidenceTest {
         });
     scenario.deposeLeaders();
     scenario.context.simulator.runUntil(() -> !candidateHosts.isEmpty(), Duration.ofSeconds(5));
+    scenario.runFor(Duration.ofMillis(10)); // The candidate syncs its own vote.
     List<SimulatedNode> voters = new ArrayList<>();
     for (SimulatedNode node : scenario.cluster.controllers) {
       if (node.getHost().equals(candidateHosts.get(0))) {
@@ -77,13 +79,21 @@ class QuorumEvidenceTest {
       }
     }
     scenario.runFor(Duration.ofMillis(40));
-    voters.forEach(SimulatedNode::losePower);
-    scenario.runFor(Duration.ofMillis(2_400));
+    voters.forEach(node -> node.getProcess().pause());
+    List<Leadership> leaderships = new ArrayList<>();
+    scenario.network.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof Announcement announcement) {
+            leaderships.addAll(announcement.leaderships());
+          }
+          return 0;
+        });
 
-    for (int count = 0; count < 40; count++) {
-      assertRefused();
-      scenario.runFor(Duration.ofMillis(100));
-    }
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(leaderships)
+        .anyMatch(leadership -> leadership.groupId() == GroupIds.getShardGroupId(0))
+        .allMatch(leadership -> leadership.quorumAgeMillis() >= 3_500);
   }
 
   @Test
