@@ -9,7 +9,8 @@
   call had a creation time. A loss that release 0.2 declared needs no acknowledgement, so an upgrade stops nothing. For
   the rollback, each native connection begins with the node's earlier runs that the client knows (`RunWitness`). A node
   that has signed such a run but lacks it closes the connection, until every shard has declared a loss. The
-  [signature](bug-late-node-erases-restored-cluster.md) keeps a client from inventing a rollback. Rejected: a controller
+  [signature](bug-late-node-erases-restored-cluster.md) keeps a client from inventing a rollback. A directory therefore also remembers the runs that it set aside, or whose loss is declared.
+  Rejected: a controller
   setting as the acknowledgement, which needs restarts and names no particular loss.
 - **Cost:** callers without creation times stop until the acknowledgement. Two small messages per native connection, and
   no additional round trip. A witnessed rollback also withholds the keys and aborts since the shard leader's start,

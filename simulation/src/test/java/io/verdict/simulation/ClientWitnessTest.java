@@ -8,9 +8,12 @@ import io.verdict.client.Transaction;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.LossMessage;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.testkit.simulator.SimulatedNetwork;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -58,6 +61,21 @@ class ClientWitnessTest {
     startNodes();
 
     assertThat(clients.waitFor(outcome)).isNotInstanceOf(Committed.class);
+  }
+
+  @Test
+  void runOfADirectoryThatWasSetAsideProvesNoRollback() throws IOException {
+    SimulatedNode broker = cluster.brokers.get(0);
+    long incarnationId = broker.getProcess().getIdentity().incarnationId();
+    broker.killProcess();
+    broker.disk.delete("checkpoint");
+    startNodes();
+
+    Message request =
+        new LossMessage.ConfirmRuns(List.of(new LossMessage.ObservedRun(incarnationId, 3_600_000)));
+    assertThat(clients.sendRequest(broker, 0, request))
+        .isInstanceOf(LossMessage.RunsConfirmed.class);
+    assertThat(clients.getLoss()).isEqualTo(ClusterLoss.NONE);
   }
 
   @Test

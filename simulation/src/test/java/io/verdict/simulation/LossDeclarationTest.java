@@ -10,6 +10,7 @@ import io.verdict.protocol.transaction.KeyState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +85,22 @@ class LossDeclarationTest {
     scenario.runFor(Duration.ofSeconds(40));
 
     assertThat(clients.getLoss()).isEqualTo(loss);
+  }
+
+  /** A producer of release 0.1 keeps its metadata, and its writes name only a group id. */
+  @Test
+  void restoreIssuesNoGroupIdAgain() throws IOException {
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes();
+    int lostGroupId = createPartition("refunds");
+    restoreNodes(backup);
+
+    assertThat(createPartition("charges")).isGreaterThan(lostGroupId);
+  }
+
+  private int createPartition(String topic) {
+    clients.waitFor(clients.admin.createTopicAsync(topic, 1, Map.of()));
+    return clients.waitFor(clients.admin.describeTopicAsync(topic)).partitions().get(0).groupId();
   }
 
   private void restoreNodes(ClusterCopy backup) {

@@ -125,7 +125,7 @@ final class OutcomeClients {
     scenario.runFor(Duration.ofSeconds(10));
   }
 
-  private Message sendRequest(SimulatedNode node, int groupId, Message request) {
+  Message sendRequest(SimulatedNode node, int groupId, Message request) {
     CompletableFuture<Message> response = new CompletableFuture<>();
     loop.execute(
         () ->
