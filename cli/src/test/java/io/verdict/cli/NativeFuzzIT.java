@@ -215,7 +215,9 @@ class NativeFuzzIT {
 
   private void checkNodes() throws IOException {
     for (LocalNode node : cluster.processes().nodes()) {
-      assertThat(node.getLogFile()).content().doesNotContain("Fatal error");
+      assertThat(node.getLogFile())
+          .content()
+          .doesNotContain("Fatal error", "A handler of client input failed");
       node.checkRunning();
     }
   }

@@ -109,7 +109,7 @@ final class KafkaClientConnection implements SimulatedSocket.Handler {
                 () -> {
                   context.incrementCounter("kafka " + header.apiKey() + " abandoned");
                   // Only for other clients does a broker rely on the close following the request.
-                  if (client.isJava) {
+                  if (client.isJava || client.delaysClose) {
                     socket.delayOutput(delay.multipliedBy(2));
                   }
                   socket.close();

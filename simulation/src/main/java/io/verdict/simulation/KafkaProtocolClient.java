@@ -56,6 +56,11 @@ final class KafkaProtocolClient {
   /** How long the network holds back the next request of an API. */
   Function<ApiKeys, Duration> requestDelay = apiKey -> Duration.ZERO;
 
+  /**
+   * Whether the close after a timeout is delayed further than its request, as a Java client's is.
+   */
+  boolean delaysClose;
+
   private final SimulatedCluster cluster;
   private final Map<Integer, KafkaClientConnection> connectionsByNodeId = new HashMap<>();
 

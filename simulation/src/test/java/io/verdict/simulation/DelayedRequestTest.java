@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test abandons a request, does later work, and then lets the request arrive. */
 class DelayedRequestTest {
@@ -66,7 +67,18 @@ class DelayedRequestTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void delayedDeletionKeepsTheRecreatedTopic(boolean isJava) {
-    BlockingKafkaClient client = new BlockingKafkaClient(scenario, isJava);
+    checkDelayedDeletion(new BlockingKafkaClient(scenario, isJava));
+  }
+
+  @Test
+  @ExpectedToFail("delayed-kafka-request: a late close is indistinguishable from a waiting client")
+  void delayedDeletionWithALateCloseKeepsTheRecreatedTopic() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    client.connections.delaysClose = true;
+    checkDelayedDeletion(client);
+  }
+
+  private void checkDelayedDeletion(BlockingKafkaClient client) {
     client.delayNextRequest(ApiKeys.DELETE_TOPICS, DELAY);
     assertThat(client.callNode(broker, KafkaRequests.createTopicDeletion(TOPIC)))
         .isEqualTo(Errors.NETWORK_EXCEPTION);

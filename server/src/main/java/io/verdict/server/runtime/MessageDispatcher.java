@@ -71,15 +71,28 @@ public final class MessageDispatcher implements ConnectionHandler {
     BiConsumer<Connection, Message> handler = handlers.get(message.getClass());
     boolean fromClient = connection.getPeer().node() == null;
     if (handler != null && !(fromClient && message instanceof Message.NodeOnly)) {
-      if (fromClient
-          ? clientGuard.test(connection, message)
-          : nodeGuard.test(connection, message)) {
+      if (fromClient) {
+        dispatchClientMessage(connection, message, handler);
+      } else if (nodeGuard.test(connection, message)) {
         handler.accept(connection, message);
       }
     } else if (fromClient) {
       String detail = "This node does not accept " + message.getClass().getSimpleName();
       REFUSALS.logEvent(() -> "Closing a client connection: " + detail);
       connection.send(new ProtocolError(detail));
+      connection.close();
+    }
+  }
+
+  private void dispatchClientMessage(
+      Connection connection, Message message, BiConsumer<Connection, Message> handler) {
+    try {
+      if (clientGuard.test(connection, message)) {
+        handler.accept(connection, message);
+      }
+    } catch (RuntimeException failure) {
+      // No error is sent, because the request may have taken effect.
+      HandlerFailures.reportFailure(failure);
       connection.close();
     }
   }

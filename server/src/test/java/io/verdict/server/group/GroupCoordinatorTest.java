@@ -210,6 +210,23 @@ class GroupCoordinatorTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
   }
 
+  /** A proxy may have held both the connection and its first request for any time. */
+  @Test
+  void refusesAFirstRequestThatMayPrecedeALaterJoin() {
+    sendHeartbeat(createJoin("member").setSubscribedTopicNames(List.of(TOPIC)));
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<ConsumerGroupHeartbeatResponseData> leave =
+        fixture.sendRequest(
+            fixture.findCoordinator(),
+            createJoin("member").setMemberEpoch(-1),
+            1,
+            /* followsApiVersions= */ false);
+
+    assertThat(fixture.awaitResult(leave).errorCode())
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+  }
+
   @Test
   void matchesPatternWithNewTopicAfterFailoverOfIdlePartition() {
     fixture.commitOffset(1);

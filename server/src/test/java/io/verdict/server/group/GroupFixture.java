@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -195,9 +196,14 @@ final class GroupFixture {
   }
 
   /** Sends a request on a new connection, which faults of the simulated network do not affect. */
-  @SuppressWarnings("unchecked")
   <T extends ApiMessage> CompletableFuture<T> sendRequest(
       int nodeId, ApiMessage data, int version) {
+    return sendRequest(nodeId, data, version, /* followsApiVersions= */ true);
+  }
+
+  @SuppressWarnings("unchecked")
+  <T extends ApiMessage> CompletableFuture<T> sendRequest(
+      int nodeId, ApiMessage data, int version, boolean followsApiVersions) {
     ApiKeys apiKey = ApiKeys.forId(data.apiKey());
     RequestHeader header = new RequestHeader(apiKey, (short) version, "test", 1);
     ByteBuffer frame =
@@ -209,6 +215,10 @@ final class GroupFixture {
         new KafkaTransport() {
           @Override
           public void sendResponse(ByteBuffer response) {
+            if (response.getInt(response.position()) != header.correlationId()) {
+              loop.schedule(1, () -> connection.join().receiveRequest(frame.duplicate()));
+              return;
+            }
             ApiMessage body = AbstractResponse.parseResponse(response, header).data();
             if (body instanceof InitProducerIdResponseData init
                 && init.errorCode() == Errors.CONCURRENT_TRANSACTIONS.code()) {
@@ -239,9 +249,17 @@ final class GroupFixture {
     loop.execute(
         () -> {
           connection.complete(nodes[nodeId].getKafkaNode().openConnection(0, transport));
-          connection.join().receiveRequest(frame.duplicate());
+          connection
+              .join()
+              .receiveRequest(followsApiVersions ? encodeApiVersions() : frame.duplicate());
         });
     return result;
+  }
+
+  private static ByteBuffer encodeApiVersions() {
+    RequestHeader header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, "test", 0);
+    return RequestUtils.serialize(
+        header.data(), header.headerVersion(), new ApiVersionsRequestData(), (short) 0);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // A wrong response type fails the test.

@@ -1,11 +1,11 @@
 package io.verdict.server.kafka.connection;
 
-import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.server.kafka.common.MemoryBudget;
+import io.verdict.server.runtime.HandlerFailures;
 import io.verdict.server.security.Authorizer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -177,6 +177,13 @@ public final class KafkaConnection {
     this.library = library;
   }
 
+  /** Closes the connection after a handler has failed, whose request will never complete. */
+  void abandonRequests() {
+    close();
+    activeRequests.forEach(request -> requestBudget.releaseBytes(request.getSizeBytes()));
+    activeRequests.clear();
+  }
+
   void closeAfterError(String description, RuntimeException cause) {
     REFUSALS.logEvent(
         () ->
@@ -213,6 +220,7 @@ public final class KafkaConnection {
   private void startRequest(ByteBuffer frame) {
     int sizeBytes = frame.remaining();
     KafkaRequest request = null;
+    KafkaConnection previous = loop.swapActiveConnection(this);
     try {
       int maxBytes =
           hasApiKey(frame, ApiKeys.PRODUCE) ? MAX_REQUEST_BYTES : MAX_CONTROL_REQUEST_BYTES;
@@ -225,14 +233,15 @@ public final class KafkaConnection {
       activeRequests.add(request);
       sendTime.recordStart();
       dispatchRequest(request, reader);
-    } catch (InvariantViolation e) {
-      throw e;
     } catch (RuntimeException e) {
+      HandlerFailures.rethrowIfFatal(e);
       // The generated parsers report malformed input with many unchecked exception types.
       if (request == null || activeRequests.removeLastOccurrence(request)) {
         requestBudget.releaseBytes(sizeBytes);
       }
       closeAfterError("Invalid request", e);
+    } finally {
+      loop.swapActiveConnection(previous);
     }
   }
 

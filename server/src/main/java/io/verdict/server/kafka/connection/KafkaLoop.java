@@ -10,6 +10,7 @@ import io.verdict.server.broker.Partition;
 import io.verdict.server.kafka.transaction.CurrentTransactionReader;
 import io.verdict.server.kafka.transaction.ShardClient;
 import io.verdict.server.kafka.transaction.TransactionCoordinators;
+import io.verdict.server.runtime.HandlerFailures;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +41,9 @@ public final class KafkaLoop {
   private final List<List<Consumer<KafkaLoop>>> outboxes = new ArrayList<>();
 
   private ToIntFunction<String> groupCoordinatorLocator = groupId -> NodeIdentity.NO_NODE;
+
+  /** The connection whose request the running code serves. Posted tasks inherit it. */
+  private @Nullable KafkaConnection activeConnection;
 
   record Api(ApiKeys key, short minVersion, short maxVersion, ApiHandler<ApiMessage> handler) {}
 
@@ -130,7 +134,27 @@ public final class KafkaLoop {
     if (outbox.isEmpty()) {
       context.loop().runBeforeFlush(() -> flushOutbox(loopIndex));
     }
-    outbox.add(task);
+    KafkaConnection connection = activeConnection;
+    outbox.add(connection == null ? task : target -> target.runClientTask(connection, task));
+  }
+
+  /** Returns the previous value, which the caller must restore. */
+  @Nullable KafkaConnection swapActiveConnection(@Nullable KafkaConnection connection) {
+    KafkaConnection previous = activeConnection;
+    activeConnection = connection;
+    return previous;
+  }
+
+  private void runClientTask(KafkaConnection connection, Consumer<KafkaLoop> task) {
+    KafkaConnection previous = swapActiveConnection(connection);
+    try {
+      task.accept(this);
+    } catch (RuntimeException failure) {
+      HandlerFailures.reportFailure(failure);
+      connection.loop.getEventLoop().execute(connection::abandonRequests);
+    } finally {
+      swapActiveConnection(previous);
+    }
   }
 
   @Nullable Api findApi(ApiKeys apiKey, short version) {

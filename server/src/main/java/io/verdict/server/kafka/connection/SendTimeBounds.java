@@ -27,8 +27,9 @@ public final class SendTimeBounds {
     this.loop = loop;
     this.connection = connection;
     sessionId = loop.getEventLoop().getRandom().nextLong();
-    provenBound = loop.pauses.hasResumedRecently() ? UNKNOWN : captureBound();
-    arrivalBound = provenBound;
+    // A proxy may open this connection long after its client has sent the first request.
+    provenBound = UNKNOWN;
+    arrivalBound = loop.pauses.hasResumedRecently() ? UNKNOWN : captureBound();
   }
 
   /** Returns the order of the running request on the receiver's {@code clock}. */
