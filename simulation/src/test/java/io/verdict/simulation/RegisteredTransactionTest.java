@@ -27,7 +27,7 @@ class RegisteredTransactionTest {
   private static final String TRANSACTIONAL_ID = "checkpoint";
   private static final TopicPartition WRITTEN = new TopicPartition(Topics.PERMANENT.get(0), 0);
   private static final TopicPartition UNWRITTEN = new TopicPartition(Topics.PERMANENT.get(1), 0);
-  private static final Duration IDLE_TIMEOUT = ofSeconds(120);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_OPEN_PRODUCERS = 20;
 
   private final Scenario scenario = Scenario.startCluster(createPlan());
