@@ -58,6 +58,17 @@ public interface GroupLog extends LogReader {
    */
   void replacePrefix(Snapshot head, List<LogEntry> entries);
 
+  /** Returns a size of entries beyond which a corrupt range includes a damaged index point. */
+  int getMaxUnindexedBytes();
+
+  /**
+   * Lets {@link #repairEntries} start after the base index, in a corrupt range that began before it
+   * and exceeds {@link #getMaxUnindexedBytes}.
+   *
+   * @param payloadBytes of the entries after the base index, up to the range's {@code lastIndex}
+   */
+  void restoreBaseIndexPoint(long lastIndex, long payloadBytes);
+
   /** The replica that uses a log. Storage calls it on the event loop, never from within a call. */
   interface Owner {
     /** Returns the state at the applied index, for a checkpoint or the head of a new segment. */

@@ -111,9 +111,15 @@ final class LogRepair {
               peerIds.get(peerIndex),
               range.firstIndex,
               range.lastIndex,
-              (head, entries) -> {
+              storage.getMaxUnindexedBytes(),
+              prefix -> {
                 ranges.remove(range);
-                replacePrefix(head, entries);
+                replacePrefix(prefix.head(), prefix.entries());
+                if (prefix.omittedPayloadBytes() > 0) {
+                  storage.restoreBaseIndexPoint(range.lastIndex, prefix.omittedPayloadBytes());
+                  addRange(prefix.head().index() + 1, range.lastIndex);
+                  retryNanos = host.getNowNanos();
+                }
               });
     }
   }

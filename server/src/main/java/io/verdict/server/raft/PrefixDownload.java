@@ -11,7 +11,7 @@ import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ final class PrefixDownload {
   private final long baseIndex;
   private final long firstCorruptIndex;
   private final long lastCorruptIndex;
-  private final BiConsumer<Snapshot, List<LogEntry>> callback;
+  private final int maxHeapBytes;
+  private final Consumer<Prefix> callback;
   private final ByteArrayOutputStream snapshotData = new ByteArrayOutputStream();
   private final List<LogEntry> entriesAfterHead = new ArrayList<>();
   private StateMachine.@Nullable Replayer replayer;
@@ -42,16 +43,25 @@ final class PrefixDownload {
   private long headIndex;
   private long nextIndex;
   private long deadlineNanos;
+  private long payloadBytesAfterHead;
   private boolean ended;
 
-  /** {@code callback} receives the new head, and the corrupt entries that follow it. */
+  /**
+   * The new head, and the corrupt entries that follow it.
+   *
+   * @param entries empty if they are too large for the heap
+   * @param omittedPayloadBytes their size in that case, and otherwise 0
+   */
+  record Prefix(Snapshot head, List<LogEntry> entries, long omittedPayloadBytes) {}
+
   PrefixDownload(
       RaftHost host,
       RaftReplica replica,
       int sourceId,
       long firstCorruptIndex,
       long lastCorruptIndex,
-      BiConsumer<Snapshot, List<LogEntry>> callback) {
+      int maxHeapBytes,
+      Consumer<Prefix> callback) {
     this.host = host;
     this.replica = replica;
     this.log = replica.getReplicaLog();
@@ -59,6 +69,7 @@ final class PrefixDownload {
     this.baseIndex = log.getBaseIndex();
     this.firstCorruptIndex = firstCorruptIndex;
     this.lastCorruptIndex = lastCorruptIndex;
+    this.maxHeapBytes = maxHeapBytes;
     this.callback = callback;
     requestChunk();
   }
@@ -121,7 +132,12 @@ final class PrefixDownload {
       if (nextIndex > lastIndex) {
         break;
       } else if (nextIndex > headIndex) {
-        entriesAfterHead.add(entry);
+        if (payloadBytesAfterHead <= maxHeapBytes) {
+          entriesAfterHead.add(entry);
+        } else {
+          entriesAfterHead.clear();
+        }
+        payloadBytesAfterHead += entry.payload().length;
       } else if (entry.type() == LogEntry.Type.COMMAND) {
         replayer.applyEntry(entry.term(), entry.payload());
       } else if (entry.type() == LogEntry.Type.MEMBERSHIP) {
@@ -146,6 +162,10 @@ final class PrefixDownload {
             log.getGeneration(),
             requireNonNull(membership),
             requireNonNull(replayer).createSnapshot());
-    callback.accept(new Snapshot(headIndex, log.getTerm(headIndex), data), entriesAfterHead);
+    callback.accept(
+        new Prefix(
+            new Snapshot(headIndex, log.getTerm(headIndex), data),
+            entriesAfterHead,
+            entriesAfterHead.isEmpty() ? payloadBytesAfterHead : 0));
   }
 }

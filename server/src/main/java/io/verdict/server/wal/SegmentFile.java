@@ -162,26 +162,51 @@ final class SegmentFile implements AutoCloseable {
    * read by index scans all of them. That point's offset and timestamp serve as upper bounds.
    */
   private void repairIndexPoints(Cursor cursor, List<LogEntry> entries) throws IOException {
-    IndexPoint next = cursor.getNextPoint();
-    int pointIndex = cursor.nextPointIndex;
-    int endSlot =
-        pointIndex < cursor.slots.size() ? cursor.slots.get(pointIndex) : info.pointCount();
-    int slot = pointIndex == 0 ? 0 : cursor.slots.get(pointIndex - 1) + 1;
-    long pointBytes = pointIndex == 0 ? 0 : cursor.points.get(pointIndex - 1).entryBytes();
+    IndexGap gap = cursor.findIndexGap();
+    int slot = gap.firstSlot;
+    long pointBytes = gap.startBytes;
     long entryBytes = cursor.entryBytes;
     long index = cursor.nextIndex;
     for (LogEntry entry : entries) {
       entryBytes += getStoredSize(entry);
-      long intervalBytes = (next.entryBytes() - pointBytes) / (endSlot - slot + 1);
-      if (slot < endSlot && index < next.lastIndex() && entryBytes - pointBytes >= intervalBytes) {
-        ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES);
-        new IndexPoint(index, entryBytes, next.nextOffset(), next.maxTimestamp()).encodeTo(bytes);
-        Encoding.putChecksum(bytes, 0, getChecksumContext(slot));
-        file.write(bytes.flip(), getSlotOffset(slot++));
+      long intervalBytes = (gap.end.entryBytes() - pointBytes) / (gap.endSlot - slot + 1);
+      if (slot < gap.endSlot
+          && index < gap.end.lastIndex()
+          && entryBytes - pointBytes >= intervalBytes) {
+        writeIndexPoint(slot++, index, entryBytes, gap.end);
         pointBytes = entryBytes;
       }
       index++;
     }
+  }
+
+  /**
+   * Writes a point after {@code index} into a damaged slot, by counting back {@code payloadBytes}
+   * from the next valid point, if that follows {@code lastIndex}.
+   */
+  void restoreIndexPoint(long index, long lastIndex, long payloadBytes) throws IOException {
+    IndexGap gap =
+        new Cursor(new ReadTarget(ReadTarget.Kind.INDEX, index + 1), BUFFER_BYTES).findIndexGap();
+    long entryBytes =
+        gap.end.entryBytes() - payloadBytes - (lastIndex - index) * ENTRY_OVERHEAD_BYTES;
+    if (gap.end.lastIndex() == lastIndex
+        && gap.firstSlot < gap.endSlot
+        && entryBytes > gap.startBytes) {
+      long skippedSlotCount =
+          (gap.endSlot - gap.firstSlot)
+              * (entryBytes - gap.startBytes)
+              / (gap.end.entryBytes() - gap.startBytes);
+      writeIndexPoint(gap.firstSlot + (int) skippedSlotCount, index, entryBytes, gap.end);
+    }
+  }
+
+  private void writeIndexPoint(int slot, long index, long entryBytes, IndexPoint upperBound)
+      throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES);
+    new IndexPoint(index, entryBytes, upperBound.nextOffset(), upperBound.maxTimestamp())
+        .encodeTo(bytes);
+    Encoding.putChecksum(bytes, 0, getChecksumContext(slot));
+    file.write(bytes.flip(), getSlotOffset(slot));
   }
 
   void sync() throws IOException {
@@ -246,6 +271,9 @@ final class SegmentFile implements AutoCloseable {
     return getHeadCopyOffset() + info.headBytes() + entryBytes;
   }
 
+  /** The entries between two valid index points, and the damaged slots, if any, between them. */
+  private record IndexGap(long startBytes, IndexPoint end, int firstSlot, int endSlot) {}
+
   /** A scan of entries that starts at the last valid index point before a target. */
   private final class Cursor {
     private final List<IndexPoint> points = new ArrayList<>();
@@ -304,6 +332,15 @@ final class SegmentFile implements AutoCloseable {
         nextPointIndex++;
       }
       return nextPointIndex < points.size() ? points.get(nextPointIndex) : info.end();
+    }
+
+    IndexGap findIndexGap() {
+      IndexPoint end = getNextPoint();
+      int endSlot = nextPointIndex < slots.size() ? slots.get(nextPointIndex) : info.pointCount();
+      int previous = nextPointIndex - 1;
+      return previous < 0
+          ? new IndexGap(0, end, 0, endSlot)
+          : new IndexGap(points.get(previous).entryBytes(), end, slots.get(previous) + 1, endSlot);
     }
 
     /** The entries up to the next index point cannot be located without the corrupt one. */

@@ -139,6 +139,21 @@ final class SegmentStore {
         });
   }
 
+  int getMaxUnindexedBytes() {
+    return 4 * indexIntervalBytes; // Restored points are spaced less evenly.
+  }
+
+  void restoreIndexPoint(SegmentInfo info, long index, long lastIndex, long payloadBytes) {
+    readWorker.submit(
+        () -> {
+          try (SegmentFile file = new SegmentFile(disk, info)) {
+            file.restoreIndexPoint(index, lastIndex, payloadBytes);
+          } catch (DiskFullException e) {
+            LOG.warn("Cannot restore an index point of {}: {}", info.getPath(), e.getMessage());
+          }
+        });
+  }
+
   private void recordCorruption(IOException failure) {
     // Logged at powers of two, because readers retry until the range is repaired.
     if (Long.bitCount(corruptReadCount.incrementAndGet()) == 1) {

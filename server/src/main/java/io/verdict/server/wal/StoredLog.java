@@ -316,6 +316,17 @@ final class StoredLog implements GroupLog {
     baseIndex = head.index();
   }
 
+  @Override
+  public int getMaxUnindexedBytes() {
+    return segmentStore.getMaxUnindexedBytes();
+  }
+
+  @Override
+  public void restoreBaseIndexPoint(long lastIndex, long payloadBytes) {
+    segmentStore.restoreIndexPoint(
+        segments.get(0).getWrittenInfo(), baseIndex, lastIndex, payloadBytes);
+  }
+
   /** Queues the buffered entries for writing to the last segment. */
   void queueChunk() {
     long heapBytes = bufferedHeapBytes;

@@ -64,6 +64,28 @@ class CorruptPrefixTest {
   }
 
   @Test
+  void retainedPartOfAnEmptiedSegmentIsRepairedOnDisk() throws IOException {
+    writeRecords(20, 25);
+    long baseIndex = getLog(1).getBaseIndex();
+    try (Disk.File file = fixture.nodes.get(1).disk.openFile(findSegmentPath(baseIndex))) {
+      file.truncate(0);
+      file.sync();
+    }
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      fixture.restartAllNodes();
+      fixture.changeLeader(1);
+      fixture.readBatches(24, 1);
+      fixture.runForMillis(25_000);
+      fixture.readBatches(25, 1);
+      fixture.runForMillis(25_000);
+      assertRecordsFrom(25);
+    }
+
+    assertThat(corruptText("value-25;", baseIndex)).isEqualTo(1);
+  }
+
+  @Test
   void recordThatNoReplicaHasExpiredIsNeverSkipped() throws IOException {
     writeRecords(20, 10);
     assertThat(corruptText("value-24;", getLog(1).getBaseIndex())).isEqualTo(1);
@@ -125,9 +147,7 @@ class CorruptPrefixTest {
   /** Damages each occurrence of {@code text} in a segment of node 1, and returns their number. */
   private int corruptText(String text, long baseIndex) throws IOException {
     SimulatedDisk disk = fixture.nodes.get(1).disk;
-    String prefix = "segments/%d-%d-".formatted(BrokerFixture.GROUP_ID, baseIndex);
-    String path =
-        disk.listFiles().stream().filter(p -> p.startsWith(prefix)).findAny().orElseThrow();
+    String path = findSegmentPath(baseIndex);
     try (Disk.File file = disk.openFile(path)) {
       ByteBuffer contents = ByteBuffer.allocate((int) file.getSize());
       file.read(contents, 0);
@@ -139,5 +159,13 @@ class CorruptPrefixTest {
       matches.forEach(match -> disk.corruptByte(path, match.start()));
       return matches.size();
     }
+  }
+
+  private String findSegmentPath(long baseIndex) {
+    String prefix = "segments/%d-%d-".formatted(BrokerFixture.GROUP_ID, baseIndex);
+    return fixture.nodes.get(1).disk.listFiles().stream()
+        .filter(p -> p.startsWith(prefix))
+        .findAny()
+        .orElseThrow();
   }
 }

@@ -274,6 +274,16 @@ final class MemoryLogStore implements LogStore {
     }
 
     @Override
+    public int getMaxUnindexedBytes() {
+      return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public void restoreBaseIndexPoint(long lastIndex, long payloadBytes) {
+      throw new AssertionError("No range exceeds getMaxUnindexedBytes");
+    }
+
+    @Override
     public long getBaseIndex() {
       return stored.heads.get(0).index();
     }
