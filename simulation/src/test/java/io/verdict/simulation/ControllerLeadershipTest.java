@@ -238,6 +238,31 @@ class ControllerLeadershipTest {
   }
 
   @Test
+  void idleShardLeavesEachSuccessorThatBecomesSlowLater() {
+    for (int count = 0; count < 3; count++) {
+      SimulatedNode leader = scenario.cluster.findLeader(1);
+      scenario.network.setSendDelay(leader.getHost(), Duration.ofMillis(120));
+      scenario.waitUntil(Duration.ofSeconds(3), () -> !leader.findReplica(1).isLeader());
+      scenario.network.healLinks();
+      scenario.runFor(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
+  void controllerThatIsSlowWheneverItLeadsWaitsLongerAfterEachRelapse() {
+    scenario.network.setInterceptor(
+        (source, target, message) ->
+            shardLeader.getHost().equals(source) && scenario.cluster.findLeader(1) == shardLeader
+                ? Duration.ofMillis(100).toNanos()
+                : 0);
+
+    scenario.runFor(Duration.ofSeconds(150));
+
+    // One demotion, and a return with a further demotion after 30 s and after another 60 s.
+    assertThat(scenario.cluster.findLeader(1).findReplica(1).getTerm()).isEqualTo(6);
+  }
+
+  @Test
   void loadThatSlowsEveryLeaderMovesItsShardOnce() {
     delayEveryLeader(3, Duration.ofMillis(60));
     long electionCount = scenario.getElectionCount();

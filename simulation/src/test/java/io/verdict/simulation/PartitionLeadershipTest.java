@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every checkout writes to every broker. All durations are simulated time. */
 class PartitionLeadershipTest {
@@ -298,6 +299,29 @@ class PartitionLeadershipTest {
       scenario.network.healLinks();
       scenario.runFor(ofSeconds(6));
     }
+  }
+
+  @Test
+  void demotesIdleBrokerThatBecomesSlowSecondsAfterItsSlowPeer() {
+    assertDemotionAfterSlowPeer(ofMillis(2_500));
+  }
+
+  @Test
+  @ExpectedToFail("slow-successor: a fault that begins with a peer's demotion looks like overload")
+  void demotesBrokerThatBecomesSlowAsItsSlowPeerIsDemoted() {
+    assertDemotionAfterSlowPeer(Duration.ZERO);
+  }
+
+  private void assertDemotionAfterSlowPeer(Duration interval) {
+    SimulatedNode peer = findPeer(broker);
+    scenario.network.setSendDelay(broker.getHost(), ofMillis(60));
+    scenario.waitUntil(ofSeconds(3), () -> countLeaderships(broker) == 0);
+    scenario.network.healLinks();
+    scenario.runFor(interval);
+
+    scenario.network.setSendDelay(peer.getHost(), ofMillis(500));
+
+    scenario.waitUntil(ofSeconds(10), () -> countLeaderships(peer) == 0);
   }
 
   @Test

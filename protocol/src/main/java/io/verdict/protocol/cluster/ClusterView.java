@@ -63,19 +63,7 @@ public interface ClusterView extends LinkRouter.Topology {
 
   /** Sends {@code message} to the group's leader. Returns false if it was certainly not sent. */
   default boolean sendToLeader(int groupId, Message message) {
-    return sendToNode(getLeaderId(groupId), groupId, message);
-  }
-
-  /** Like {@link #sendToLeader}, for the node that {@link #selectResolverId} returns. */
-  default boolean sendToResolver(int shardGroupId, Message message) {
-    int nodeId = selectResolverId(shardGroupId);
-    return nodeId == getLeaderId(shardGroupId)
-        ? sendToLeader(shardGroupId, message)
-        : sendToNode(nodeId, shardGroupId, message);
-  }
-
-  private boolean sendToNode(int nodeId, int groupId, Message message) {
-    Connection connection = getConnection(nodeId, groupId);
+    Connection connection = getConnection(getLeaderId(groupId), groupId);
     if (connection != null) {
       connection.send(message);
     }

@@ -102,7 +102,9 @@ public final class RequestTable<K, V> {
       return null;
     }
     retries.recordResponseTime(retries.getWaitNanos(request), request.wasResent());
-    return removeRequest(key);
+    removeRequest(key);
+    retries.resendOverloadedRequest(request.groupId);
+    return request;
   }
 
   public @Nullable Request<V> removeRequest(K key) {

@@ -10,7 +10,11 @@ import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.Timing;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -96,6 +100,10 @@ public final class RetryScheduler implements ClusterView.Listener {
   private @Nullable Request first;
 
   private @Nullable Request last;
+
+  /** By group id, the requests in a backoff after {@code OVERLOADED}, in the order of refusal. */
+  private final Map<Integer, Set<Request>> overloadedRequests = new HashMap<>();
+
   private EventLoop.@Nullable Timer timer;
   private long timerNanos = Long.MAX_VALUE;
 
@@ -162,6 +170,7 @@ public final class RetryScheduler implements ClusterView.Listener {
       return;
     }
     request.isPending = false;
+    removeOverloadedRequest(request);
     if (request.previous == null) {
       first = request.next;
     } else {
@@ -230,12 +239,28 @@ public final class RetryScheduler implements ClusterView.Listener {
     if (!request.isPending || request.isBackingOff) {
       return;
     }
+    if (error == ErrorCode.OVERLOADED) {
+      overloadedRequests
+          .computeIfAbsent(request.getGroupId(), unused -> new LinkedHashSet<>())
+          .add(request);
+    }
     if (budget.tryAcquire()) {
       resendAfterBackoff(request);
     } else if (error == ErrorCode.NOT_LEADER && !GroupIds.isPartition(request.getGroupId())) {
       startBackoff(request, MAX_EXTENDED_BACKOFF_NANOS);
     } else {
       startBackoff(request, getMaxBackoffNanos());
+    }
+  }
+
+  /**
+   * Ends the backoff of one request that a group refused as overloaded, because an answer has freed
+   * a slot there. Backoffs alone would fill the group's queue only once per backoff.
+   */
+  public void resendOverloadedRequest(int groupId) {
+    Set<Request> requests = overloadedRequests.get(groupId);
+    if (requests != null) {
+      resendRequest(requests.iterator().next(), Cause.BACKOFF);
     }
   }
 
@@ -291,6 +316,14 @@ public final class RetryScheduler implements ClusterView.Listener {
     setDueTime(request, loop.getMonotonicNanos() + delayNanos);
   }
 
+  private void removeOverloadedRequest(Request request) {
+    Set<Request> requests =
+        request.isBackingOff ? overloadedRequests.get(request.getGroupId()) : null;
+    if (requests != null && requests.remove(request) && requests.isEmpty()) {
+      overloadedRequests.remove(request.getGroupId());
+    }
+  }
+
   /** Returns a copy, because sending a request may add and remove others. */
   private List<Request> listRequests(Predicate<Request> filter) {
     List<Request> requests = new ArrayList<>();
@@ -319,6 +352,7 @@ public final class RetryScheduler implements ClusterView.Listener {
   }
 
   private void startTimeout(Request request, long nowNanos) {
+    removeOverloadedRequest(request);
     request.isBackingOff = false;
     long maxNanos = getTiming().getMaxResendNanos();
     request.timeoutStartNanos = nowNanos + Math.min(transferNanos.getAsLong(), maxNanos);

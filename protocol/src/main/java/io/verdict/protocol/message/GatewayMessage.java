@@ -132,6 +132,18 @@ public sealed interface GatewayMessage extends Message {
       int wireVersion)
       implements GatewayMessage, NodeOnly {}
 
+  /** Follows the first {@code messageCount} votes and inquiries of a connection. Wire version 3. */
+  @Tag(40)
+  record ProbeBacklog(long messageCount) implements GatewayMessage, NodeOnly {}
+
+  /**
+   * Answers {@link ProbeBacklog}.
+   *
+   * @param congested whether the controller's event loop needs fewer messages per iteration
+   */
+  @Tag(41)
+  record BacklogReport(long messageCount, boolean congested) implements GatewayMessage, NodeOnly {}
+
   /**
    * Acknowledges all voting writes of a transaction, before the answer to its commit request.
    *

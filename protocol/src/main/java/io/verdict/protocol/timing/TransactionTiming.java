@@ -21,6 +21,16 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
+  /** Returns the iteration time of a controller's loop above which brokers send it less. */
+  public long getCongestionDelayNanos() {
+    return timing.getProcessPauseNanos();
+  }
+
+  /** Returns for how long after such an iteration a controller counts as congested. */
+  public long getCongestionMemoryNanos() {
+    return 2 * timing.getDurableResponseNanos();
+  }
+
   /** Returns by how much the outcome of a later transaction may overtake that of an earlier one. */
   public long getPushReorderingNanos() {
     return timing.getResponseNanos();

@@ -45,6 +45,7 @@ public final class Broker {
 
   private final LoopContext loopContext;
   private final EventLoop loop;
+  private final ShardSender shardSender;
   private final ReplicaHost host;
   private final BrokerContext context;
   private final WriteHandler writeHandler;
@@ -68,7 +69,8 @@ public final class Broker {
     this.loop = loopContext.loop();
     this.host = host;
     ProducerRegistry producers = new ProducerRegistry(loopContext, config);
-    TransactionMonitor monitor = new TransactionMonitor(loopContext, producers);
+    shardSender = new ShardSender(loopContext);
+    TransactionMonitor monitor = new TransactionMonitor(loopContext, producers, shardSender);
     DeferralScheduler deferrals = new DeferralScheduler(loopContext, config);
     this.context =
         new BrokerContext(
@@ -103,7 +105,8 @@ public final class Broker {
     dispatcher.register(PushOutcome.class, (connection, push) -> handlePush(push));
     dispatcher.register(
         ProducerStatus.class, (connection, status) -> producers.handleStatus(status));
-    new VoteSender(loopContext, this::getPartition).registerHandlers();
+    shardSender.registerHandlers();
+    new VoteSender(loopContext, shardSender, this::getPartition).registerHandlers();
     loopContext.cluster().addListener(new ClusterListener());
     applyMetadata(new int[0]);
     loop.scheduleRepeating(TICK_NANOS, this::runTimers);

@@ -3,6 +3,7 @@ package io.verdict.server.broker;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.timing.TransactionTiming;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ final class TransactionMonitor {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ProducerRegistry producers;
+  private final ShardSender sender;
 
   private final ArrayDeque<Watch> watches = new ArrayDeque<>();
 
@@ -80,7 +83,26 @@ final class TransactionMonitor {
     }
   }
 
-  TransactionMonitor(LoopContext context, ProducerRegistry producers) {
+  private record Inquiry(InquireOutcome message, BooleanSupplier isActive)
+      implements ShardSender.Request {
+    @Override
+    public Message getMessage() {
+      return message;
+    }
+
+    @Override
+    public Object getKey() {
+      return message;
+    }
+
+    @Override
+    public boolean isNeeded() {
+      return isActive.getAsBoolean();
+    }
+  }
+
+  TransactionMonitor(LoopContext context, ProducerRegistry producers, ShardSender sender) {
+    this.sender = sender;
     this.loop = context.loop();
     this.cluster = context.cluster();
     this.producers = producers;
@@ -200,7 +222,11 @@ final class TransactionMonitor {
   private boolean isInquiryDue(Watch watch, long nowNanos) {
     TransactionTiming timing = getTiming();
     long overdueNanos = nowNanos - watch.inquiryNanos;
-    return overdueNanos >= timing.getMaxInquiryPostponementNanos()
+    long maxOverdueNanos =
+        mayHaveQueuedVotes(watch.transaction)
+            ? PromiseLimits.COMMIT_NANOS
+            : timing.getMaxInquiryPostponementNanos();
+    return overdueNanos >= maxOverdueNanos
         || (overdueNanos >= 0 && admitInquiry(watch, timing.getPushReorderingNanos()));
   }
 
@@ -210,10 +236,17 @@ final class TransactionMonitor {
    * @param marginNanos by how much the shard's progress must exceed the transaction's opening time
    */
   private boolean admitInquiry(Watch watch, long marginNanos) {
-    return !watch.expectsPush
-        || watch.abortReason != null
-        || hasShardPassed(watch.transaction, marginNanos)
-        || probeCount++ < MAX_PROBES_PER_TICK;
+    if (!watch.expectsPush || watch.abortReason != null) {
+      return true;
+    }
+    return mayHaveQueuedVotes(watch.transaction)
+        ? hasShardPassed(watch.transaction, getTiming().getPushReorderingNanos())
+        : hasShardPassed(watch.transaction, marginNanos) || probeCount++ < MAX_PROBES_PER_TICK;
+  }
+
+  /** While a vote may still be queued, its shard has no outcome to report. */
+  private boolean mayHaveQueuedVotes(PartitionTransaction transaction) {
+    return transaction.hasVoted && sender.hasBacklog(transaction.id.shard());
   }
 
   private @Nullable AbortReason findAbortReason(Watch watch, long nowNanos) {
@@ -230,16 +263,23 @@ final class TransactionMonitor {
   private void sendInquiry(Watch watch, long nowNanos) {
     int shardGroupId = getShardGroupId(watch);
     watch.inquiryNanos = nowNanos + getTiming().getInquiryIntervalNanos();
-    boolean isSent = inquireOutcome(watch.leader, watch.transaction.id, watch.abortReason);
+    boolean isSent =
+        inquireOutcome(watch.leader, watch.transaction.id, watch.abortReason, watch::isActive);
     watch.inquiryCount = isSent && cluster.hasQuorum(shardGroupId) ? watch.inquiryCount + 1 : 0;
   }
 
-  /** Sends one inquiry. Returns false if it was certainly not sent. */
-  boolean inquireOutcome(
-      PartitionLeader leader, TransactionId id, @Nullable AbortReason abortReason) {
-    return cluster.sendToResolver(
-        GroupIds.getShardGroupId(id.shard()),
-        new InquireOutcome(leader.getGroupId(), id, abortReason));
+  void inquireOutcome(PartitionLeader leader, TransactionId id, @Nullable AbortReason abortReason) {
+    inquireOutcome(leader, id, abortReason, leader::isActive);
+  }
+
+  /** Returns whether the inquiry was sent at once. */
+  private boolean inquireOutcome(
+      PartitionLeader leader,
+      TransactionId id,
+      @Nullable AbortReason abortReason,
+      BooleanSupplier isNeeded) {
+    InquireOutcome inquiry = new InquireOutcome(leader.getGroupId(), id, abortReason);
+    return sender.sendMessage(ShardSender.Kind.INQUIRY, id.shard(), new Inquiry(inquiry, isNeeded));
   }
 
   private TransactionTiming getTiming() {

@@ -17,8 +17,6 @@ import io.verdict.protocol.timing.PromiseLimits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
-import io.verdict.server.runtime.PacedSender;
-import io.verdict.server.runtime.ShardPacketBudget;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
 import org.agrona.collections.Long2LongHashMap;
@@ -34,12 +32,17 @@ final class VoteSender implements ClusterView.Listener {
   private static final long UNDECIDED = Long.MAX_VALUE;
 
   /** Has all that a periodic scan reads, since by then each further object is a cache miss. */
-  private static final class SentVote {
+  private final class SentVote implements ShardSender.Request {
     final int groupId;
     final int shard;
     final @Nullable PartitionTransaction transaction;
     final WriteVote vote;
-    final long sendTick;
+    final long castTick = tickCount;
+
+    /** The tick of the first transmission, or else {@link #castTick}. */
+    long sendTick = castTick;
+
+    boolean isSent;
 
     /** Whether the shard cannot have committed the transaction before it gets this vote. */
     final boolean isFirst;
@@ -47,21 +50,44 @@ final class VoteSender implements ClusterView.Listener {
     /** The tick at which the partition was first seen to have the outcome. */
     long decisionTick = UNDECIDED;
 
-    SentVote(
-        int groupId, @Nullable PartitionTransaction transaction, WriteVote vote, long sendTick) {
+    SentVote(int groupId, @Nullable PartitionTransaction transaction, WriteVote vote) {
       this.groupId = groupId;
       this.shard = vote.transactionId().shard();
       this.transaction = transaction;
       this.vote = vote;
-      this.sendTick = sendTick;
       this.isFirst = transaction != null && transaction.isOpen() && !transaction.hasVoted;
+    }
+
+    @Override
+    public Message getMessage() {
+      return vote;
+    }
+
+    @Override
+    public Object getKey() {
+      return new VoteKey(
+          vote.transactionId(), vote.part().index(), vote.returnAddress().clientId());
+    }
+
+    @Override
+    public boolean isNeeded() {
+      return castTick >= expiredTick;
+    }
+
+    @Override
+    public void onSent() {
+      if (!isSent) {
+        isSent = true;
+        sendTick = tickCount;
+      }
     }
   }
 
+  private record VoteKey(TransactionId transactionId, int partIndex, long clientId) {}
+
   private final LoopContext context;
   private final IntFunction<@Nullable Partition> getPartition;
-  private final PacedSender sender;
-  private final ShardPacketBudget budget;
+  private final ShardSender sender;
 
   /** Repeated to a shard's new leader. Producers rely on that, and resend only after a timeout. */
   private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
@@ -71,11 +97,14 @@ final class VoteSender implements ClusterView.Listener {
 
   private long tickCount;
 
-  VoteSender(LoopContext context, IntFunction<@Nullable Partition> getPartition) {
+  /** The calls of the votes that were cast before this tick have ended. */
+  private long expiredTick;
+
+  VoteSender(
+      LoopContext context, ShardSender sender, IntFunction<@Nullable Partition> getPartition) {
     this.context = context;
     this.getPartition = getPartition;
-    budget = new ShardPacketBudget(context.cluster());
-    sender = new PacedSender(context.loop(), connectionCount -> computeIntervalNanos());
+    this.sender = sender;
   }
 
   void registerHandlers() {
@@ -111,31 +140,27 @@ final class VoteSender implements ClusterView.Listener {
     if (!GroupIds.isPartition(groupId)) {
       for (SentVote sent : sentVotes) {
         if (getShardGroupId(sent.vote) == groupId) {
-          sendVote(sent.vote);
+          sendVote(sent);
         }
       }
     }
   }
 
   private void castVote(int groupId, WriteVote vote) {
-    sendVote(vote);
     if (sentVotes.size() == MAX_RETAINED_VOTES) {
       sentVotes.removeFirst();
     }
     PartitionTransaction transaction = findTransaction(groupId, vote);
-    sentVotes.add(new SentVote(groupId, transaction, vote, tickCount));
+    SentVote sent = new SentVote(groupId, transaction, vote);
+    sentVotes.add(sent);
+    sendVote(sent);
     if (transaction != null) {
       transaction.hasVoted = true;
     }
   }
 
-  private void sendVote(WriteVote vote) {
-    ClusterView cluster = context.cluster();
-    int groupId = getShardGroupId(vote);
-    Connection leader = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-    if (leader != null && leader.isWritable()) {
-      sender.sendMessage(leader, vote);
-    }
+  private void sendVote(SentVote sent) {
+    sender.sendMessage(ShardSender.Kind.VOTE, sent.shard, sent);
   }
 
   /**
@@ -153,11 +178,10 @@ final class VoteSender implements ClusterView.Listener {
         }
       }
     }
-    long expiredTick =
+    expiredTick =
         tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
     sentVotes.removeIf(
-        sent ->
-            sent.sendTick < expiredTick || sent.decisionTick < progressTickByShard.get(sent.shard));
+        sent -> !sent.isNeeded() || sent.decisionTick < progressTickByShard.get(sent.shard));
     tickCount++;
   }
 
@@ -173,13 +197,6 @@ final class VoteSender implements ClusterView.Listener {
   private @Nullable PartitionTransaction findTransaction(int groupId, WriteVote vote) {
     Partition partition = getPartition.apply(groupId);
     return partition == null ? null : partition.getState().findTransaction(vote.transactionId());
-  }
-
-  /** Gives every loop of every broker an equal share of a shard's packet rate. */
-  private long computeIntervalNanos() {
-    return budget.getPacketIntervalNanos()
-        * context.cluster().getMetadata().getBrokers().size()
-        * context.loopCount();
   }
 
   private static int getShardGroupId(WriteVote vote) {

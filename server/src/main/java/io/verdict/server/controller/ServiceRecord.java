@@ -66,8 +66,10 @@ final class ServiceRecord {
     if (peerCause == Cause.DISK && demotionCause != Cause.DISK) {
       return false; // Every replica writes the same bytes, so leaderships do not overload a disk.
     }
-    boolean followedLeaderships =
-        peer.onsetNanos - demotionNanos < 2 * timing.getStabilizationNanos();
+    // Only under load can a backlog take seconds to become a symptom.
+    long maxOnsetDelayNanos =
+        2 * (isPeerIdle ? timing.getReportIntervalNanos() : timing.getStabilizationNanos());
+    boolean followedLeaderships = peer.onsetNanos - demotionNanos < maxOnsetDelayNanos;
     return demoted
         || (nowNanos < holdDownEndNanos
             && (followedLeaderships || (followsPeerDemotion && !isPeerIdle)));

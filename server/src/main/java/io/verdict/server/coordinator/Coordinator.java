@@ -122,6 +122,7 @@ public final class Coordinator {
     setTargetVoters(description);
     registerTransactionHandlers(context.dispatcher());
     new VoteCollector(context, brokers, config.maxPendingRequests()).registerHandlers();
+    new BacklogReporter(context).registerHandlers();
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());

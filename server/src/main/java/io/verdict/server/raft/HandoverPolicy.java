@@ -17,11 +17,15 @@ final class HandoverPolicy {
   /** A successor that is slow too keeps the group for at most this many periods of memory. */
   private static final int MAX_COOLDOWN_FACTOR = 6;
 
+  /** A controller that keeps relapsing gets its group back after 8 times the rebalance delay. */
+  private static final int MAX_RELAPSE_COUNT = 3;
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
   private final GroupHealth health;
   private final ElectionTiming timing;
+  private final GroupLoad load;
   private int successorId = NO_NODE;
   private String reason = "";
   private long handoverEndNanos;
@@ -39,16 +43,28 @@ final class HandoverPolicy {
   /** Whether the cooldown follows the demotion of a slow leader's slow successor. */
   private boolean isRepeatedCooldown;
 
+  /** Whether this leader was fast after its start, so that leading does not make it slow. */
+  private boolean hasLedWithoutSlowness;
+
+  private int previousLeaderId = NO_NODE;
+
+  /** Until then, a fault of the reinstated preferred leader is a relapse. */
+  private long probationEndNanos = Long.MIN_VALUE;
+
+  private int relapseCount;
+
   HandoverPolicy(RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
     this.host = host;
     this.replica = replica;
     this.health = health;
     this.timing = timing;
     log = replica.getReplicaLog();
+    load = new GroupLoad(MAX_COOLDOWN_FACTOR * timing.getMemoryNanos(), host.getNowNanos());
   }
 
   void onLeadershipStart() {
     successorId = NO_NODE;
+    hasLedWithoutSlowness = false;
     majorityContactNanos = host.getNowNanos() + timing.getCampaignTimeoutNanos();
   }
 
@@ -58,10 +74,12 @@ final class HandoverPolicy {
    * while the successor is slow.
    */
   void updateCooldown(long nowNanos) {
+    load.recordAppendedBytes(log.getAppendedBytes(), nowNanos);
     int leaderId = replica.getLeaderId();
     if (leaderId == NO_NODE) {
       return;
     }
+    countRelapse(leaderId, nowNanos);
     boolean isSlow = health.isSlow(leaderId);
     if (slowLeaderId != NO_NODE && slowLeaderId != leaderId) {
       isRepeatedCooldown = nowNanos < maxCooldownEndNanos;
@@ -72,6 +90,18 @@ final class HandoverPolicy {
     }
     // The leader may resign before this replica's own judgement is final.
     slowLeaderId = isSlow ? leaderId : NO_NODE;
+  }
+
+  private void countRelapse(int leaderId, long nowNanos) {
+    if (previousLeaderId != NO_NODE && previousLeaderId != leaderId) {
+      if (getRank(leaderId) == 0) {
+        probationEndNanos = nowNanos + host.getConfig().rebalanceDelayNanos();
+      } else if (getRank(previousLeaderId) == 0) {
+        boolean isRelapse = previousLeaderId == slowLeaderId && nowNanos < probationEndNanos;
+        relapseCount = isRelapse ? Math.min(relapseCount + 1, MAX_RELAPSE_COUNT) : 0;
+      }
+    }
+    previousLeaderId = leaderId;
   }
 
   void checkLeadership(Leader leader, long nowNanos) {
@@ -85,6 +115,9 @@ final class HandoverPolicy {
       resign(leader, NO_NODE, "it lost contact with a majority");
       return;
     }
+    hasLedWithoutSlowness |=
+        nowNanos - leader.getStartNanos() >= timing.getSuccessorGraceNanos()
+            && !health.isSlow(host.getNodeId());
     Impairment impairment = health.getImpairment(host.getNodeId());
     if (successorId != NO_NODE) {
       continueHandover(leader);
@@ -113,12 +146,14 @@ final class HandoverPolicy {
     boolean isStarting =
         replica.getTerm() > 1
             && nowNanos - leader.getStartNanos() < 2 * timing.getSuccessorGraceNanos();
+    long roundTripNanos = health.getQuorumRoundTripNanos(host.getNodeId());
     // The first successor may have a fault of its own, if it is slower than a busy node.
     boolean mayHaveFault =
-        !isRepeatedCooldown
-            && health.getQuorumRoundTripNanos(host.getNodeId())
-                > host.getTiming().getOverloadedRoundTripNanos();
-    return !isStarting && (nowNanos >= cooldownEndNanos || mayHaveFault);
+        !isRepeatedCooldown && roundTripNanos > host.getTiming().getOverloadedRoundTripNanos();
+    boolean isUnrelatedToLoad =
+        load.isIdle(nowNanos)
+            && (hasLedWithoutSlowness || roundTripNanos > timing.getMinLeaderTimeoutNanos());
+    return !isStarting && (nowNanos >= cooldownEndNanos || mayHaveFault || isUnrelatedToLoad);
   }
 
   private static boolean isStall(Impairment impairment) {
@@ -132,7 +167,7 @@ final class HandoverPolicy {
   private void rebalanceLeadership(Leader leader, long nowNanos) {
     Membership membership = log.getMembership();
     long delayNanos =
-        host.getConfig().rebalanceDelayNanos()
+        (host.getConfig().rebalanceDelayNanos() << relapseCount)
             + replica.getGroupId() / membership.voters().size() * timing.getCampaignTimeoutNanos();
     if (getRank(host.getNodeId()) != 0
         && membership.rejoiningNodeIds().isEmpty()

@@ -29,6 +29,7 @@ final class ReplicaLog {
   private long commitIndex;
 
   private long syncedIndex;
+  private long appendedBytes;
   private long syncRequestedIndex;
 
   /** Invalidates the syncs in progress, whose indexes may now hold other entries. */
@@ -211,7 +212,13 @@ final class ReplicaLog {
     }
   }
 
+  /** Returns the size of the entries that this process has appended. */
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
   private void storeEntry(long index, LogEntry entry) {
+    appendedBytes += getSizeBytes(entry);
     storage.append(index, entry);
     if (entry.type() == LogEntry.Type.MEMBERSHIP) {
       membership = Membership.decode(entry.payload());

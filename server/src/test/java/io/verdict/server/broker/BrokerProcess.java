@@ -4,6 +4,8 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.GatewayMessage.BacklogReport;
+import io.verdict.protocol.message.GatewayMessage.ProbeBacklog;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -14,6 +16,7 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.raft.RaftHost;
@@ -120,6 +123,19 @@ final class BrokerProcess {
   }
 
   private final class Incarnation implements ClusterView {
+    private final Connection shardLeader =
+        new RecordingConnection(
+            new NodeIdentity(BrokerFixture.CLUSTER_ID, 1_000, 1, 1), Peer.ANONYMOUS) {
+          @Override
+          public void send(Message message) {
+            if (message instanceof ProbeBacklog probe) {
+              deliverMessage(BrokerProcess.this, new BacklogReport(probe.messageCount(), false));
+            } else {
+              fixture.shard.receiveMessage(BrokerProcess.this, message);
+            }
+          }
+        };
+
     final SimulatedProcess process = fixture.simulator.startProcess(getHost(), 1);
     final EventLoop loop = process.getLoops().get(0);
     final MessageDispatcher dispatcher = new MessageDispatcher();
@@ -198,6 +214,9 @@ final class BrokerProcess {
 
     @Override
     public @Nullable Connection getConnection(int targetId, int groupId) {
+      if (targetId == NodeIdentity.NO_NODE && !GroupIds.isPartition(groupId)) {
+        return shardLeader;
+      }
       Connection controller =
           fixture.shard.controllers.findConnection(BrokerProcess.this, targetId);
       if (controller != null) {

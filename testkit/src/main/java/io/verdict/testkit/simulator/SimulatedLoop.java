@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 
-/** An event loop whose iterations take no time and start after a short random delay. */
+/** An event loop whose iterations start after a short random delay, and by default take no time. */
 final class SimulatedLoop implements EventLoop {
   private static final long MIN_WAKEUP_NANOS = 1_000;
   private static final long MAX_WAKEUP_NANOS = 100_000;
@@ -123,7 +123,17 @@ final class SimulatedLoop implements EventLoop {
           this::runIteration);
       return;
     }
-    runTasks(networkEvents, networkEvents.size());
+    int eventCount = networkEvents.size();
+    long costNanos = eventCount * process.messageCostNanos;
+    if (costNanos == 0) {
+      completeIteration(eventCount);
+    } else {
+      process.scheduleTask(costNanos, () -> completeIteration(eventCount));
+    }
+  }
+
+  private void completeIteration(int eventCount) {
+    runTasks(networkEvents, eventCount);
     runTasks(tasks, tasks.size());
     runTasks(beforeFlushTasks, Integer.MAX_VALUE);
     runTasks(flushTasks, Integer.MAX_VALUE);

@@ -42,6 +42,7 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   private int lossPerMille;
   private PacketCounts packetCounts = PacketCounts.UNKNOWN;
   private long schedulingDelayNanos;
+  long messageCostNanos;
 
   // The monotonic clock read anchorMonotonicNanos at the true time anchorTrueNanos.
   private long anchorTrueNanos;
@@ -177,6 +178,11 @@ public final class SimulatedProcess implements Network, Worker.Factory {
   /** Delays every loop iteration and worker task by {@code delay}, like an overloaded CPU. */
   public void setSchedulingDelay(Duration delay) {
     schedulingDelayNanos = delay.toNanos();
+  }
+
+  /** Makes a loop iteration take {@code cost} per received message, which limits its rate. */
+  public void setMessageCost(Duration cost) {
+    messageCostNanos = cost.toNanos();
   }
 
   /** Stops one event loop for {@code duration}. Unlike in a pause, its active time advances. */

@@ -1,0 +1,46 @@
+package io.verdict.server.coordinator;
+
+import io.verdict.protocol.message.GatewayMessage.BacklogReport;
+import io.verdict.protocol.message.GatewayMessage.ProbeBacklog;
+import io.verdict.protocol.timing.TransactionTiming;
+import io.verdict.server.runtime.LoopContext;
+
+/** Tells brokers what this event loop has processed, and whether its iterations are too long. */
+final class BacklogReporter {
+  private static final int TICKS_PER_CONGESTION_DELAY = 5;
+
+  private final LoopContext context;
+  private final long congestionDelayNanos;
+  private long lastTickNanos;
+  private long lastIntervalNanos;
+
+  BacklogReporter(LoopContext context) {
+    this.context = context;
+    congestionDelayNanos =
+        new TransactionTiming(context.cluster().getTiming()).getCongestionDelayNanos();
+    lastTickNanos = context.loop().getMonotonicNanos();
+  }
+
+  void registerHandlers() {
+    context
+        .dispatcher()
+        .register(
+            ProbeBacklog.class,
+            (broker, probe) -> broker.send(new BacklogReport(probe.messageCount(), isCongested())));
+    context
+        .loop()
+        .scheduleRepeating(congestionDelayNanos / TICKS_PER_CONGESTION_DELAY, this::recordTick);
+  }
+
+  private void recordTick() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    lastIntervalNanos = nowNanos - lastTickNanos;
+    lastTickNanos = nowNanos;
+  }
+
+  /** The previous interval counts too, since a probe may be first in a long iteration. */
+  private boolean isCongested() {
+    long intervalNanos = context.loop().getMonotonicNanos() - lastTickNanos;
+    return Math.max(intervalNanos, lastIntervalNanos) > congestionDelayNanos;
+  }
+}
