@@ -27,18 +27,18 @@ class ControllerOverloadTest {
 
   @Test
   void commitsEveryCallDuringElectionsAtHalfTheCapacity() {
-    assertThat(runElections(350, 20, 3)).containsExactly(COMMITTED);
+    assertAnswersDuringElections(350, 20, COMMITTED);
   }
 
   @Test
   void refusesTheExcessDuringElectionsAndCommitsEveryAdmittedCall() {
-    assertThat(runElections(550, 4, 4)).containsExactlyInAnyOrder(COMMITTED, OVERLOADED);
+    assertAnswersDuringElections(550, 4, COMMITTED, OVERLOADED);
   }
 
   @Test
   @ExpectedToFail("election-collapse: each producer admits 64 calls, however slow its shard is")
   void commitsEveryAdmittedCallOfManyProducersDuringElections() {
-    assertThat(runElections(650, 20, 4)).containsExactlyInAnyOrder(COMMITTED, OVERLOADED);
+    assertAnswersDuringElections(650, 20, COMMITTED, OVERLOADED);
   }
 
   @Test
@@ -62,9 +62,10 @@ class ControllerOverloadTest {
   void answersABurstOfResolutionsFarAboveTheQueueLimitInTime() {
     Scenario scenario = startCluster(128);
     Resolver resolver = new Resolver(scenario.context, scenario.cluster, "resolver");
+    scenario.network.setDelay(ofMillis(5), ofMillis(6));
 
     var resolutions =
-        IntStream.range(0, 4_000)
+        IntStream.range(0, 8_000)
             .mapToObj(index -> resolver.admin.resolveKeyAsync("key-" + index))
             .toList();
 
@@ -73,9 +74,9 @@ class ControllerOverloadTest {
     assertThat(resolutions).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
-  /** Offers 500 checkouts of three votes per second, and returns their distinct answers. */
-  private static List<String> runElections(
-      int messageCostMicros, int producerCount, int electionCount) {
+  /** Offers 500 checkouts of three votes per second. */
+  private static void assertAnswersDuringElections(
+      int messageCostMicros, int producerCount, String... expectedAnswers) {
     Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
     List<SimulatedProducer> producers =
         Stream.generate(scenario::openProducer).limit(producerCount).toList();
@@ -85,7 +86,7 @@ class ControllerOverloadTest {
     setMessageCost(scenario, messageCostMicros);
     scenario.network.setDelay(Duration.ZERO, ofMillis(50));
     List<CheckoutAttempt> attempts = new ArrayList<>();
-    for (int election = 0; election < electionCount; election++) {
+    for (int election = 0; election < 4; election++) {
       for (int index = 0; index < ELECTION_INTERVAL.dividedBy(CHECKOUT_INTERVAL); index++) {
         attempts.add(scenario.startCheckout(producers.get(index % producerCount), script));
         scenario.runFor(CHECKOUT_INTERVAL);
@@ -95,14 +96,13 @@ class ControllerOverloadTest {
     scenario.waitUntil(
         ofSeconds(10), () -> attempts.stream().noneMatch(CheckoutAttempt::isPending));
     scenario.waitUntil(ofSeconds(15), () -> !hasOpenTransactions(scenario));
-    List<String> answers =
-        scenario.context.getCounters().keySet().stream()
-            .filter(name -> name.startsWith("COMMIT "))
-            .toList();
+    assertThat(
+            scenario.context.getCounters().keySet().stream()
+                .filter(name -> name.startsWith("COMMIT ")))
+        .containsExactlyInAnyOrder(expectedAnswers);
     setMessageCost(scenario, 0);
     scenario.network.setDelay(Duration.ZERO, ofMillis(1));
     scenario.checkPromises();
-    return answers;
   }
 
   private static boolean hasOpenTransactions(Scenario scenario) {

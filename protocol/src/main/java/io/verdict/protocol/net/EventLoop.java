@@ -1,5 +1,6 @@
 package io.verdict.protocol.net;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +37,11 @@ public interface EventLoop extends Clock, Executor {
   void runBeforeFlush(Runnable task);
 
   RandomGenerator getRandom();
+
+  /** Returns the CPU time that this loop has used. It must be called on the loop. */
+  default long getCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
 
   /** Returns the counters of all of this host's connections, where the platform has them. */
   default PacketCounts getPacketCounts() {

@@ -8,11 +8,13 @@ import io.verdict.server.runtime.LoopContext;
 /** Tells brokers what this event loop has processed, and whether its iterations are too long. */
 final class BacklogReporter {
   private static final int TICKS_PER_CONGESTION_DELAY = 5;
+  private static final int MIN_CPU_DIVISOR = 5;
 
   private final LoopContext context;
   private final long congestionDelayNanos;
   private long lastTickNanos;
-  private long lastIntervalNanos;
+  private long lastTickCpuNanos;
+  private boolean wasIntervalCongested;
 
   BacklogReporter(LoopContext context) {
     this.context = context;
@@ -33,14 +35,19 @@ final class BacklogReporter {
   }
 
   private void recordTick() {
-    long nowNanos = context.loop().getMonotonicNanos();
-    lastIntervalNanos = nowNanos - lastTickNanos;
-    lastTickNanos = nowNanos;
+    wasIntervalCongested = isIntervalCongested();
+    lastTickNanos = context.loop().getMonotonicNanos();
+    lastTickCpuNanos = context.loop().getCpuNanos();
   }
 
   /** The previous interval counts too, since a probe may be first in a long iteration. */
   private boolean isCongested() {
-    long intervalNanos = context.loop().getMonotonicNanos() - lastTickNanos;
-    return Math.max(intervalNanos, lastIntervalNanos) > congestionDelayNanos;
+    return wasIntervalCongested || isIntervalCongested();
+  }
+
+  /** A loop that only waited for a processor or a collection gains nothing from smaller batches. */
+  private boolean isIntervalCongested() {
+    return context.loop().getMonotonicNanos() - lastTickNanos > congestionDelayNanos
+        && context.loop().getCpuNanos() - lastTickCpuNanos > congestionDelayNanos / MIN_CPU_DIVISOR;
   }
 }

@@ -26,6 +26,7 @@ final class SimulatedLoop implements EventLoop {
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private boolean iterationScheduled;
   private long stallEndNanos;
+  private long cpuNanos;
 
   SimulatedLoop(Simulator simulator, SimulatedProcess process, int loopIndex) {
     this.simulator = simulator;
@@ -42,6 +43,11 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public long getActiveNanos() {
     return process.getActiveNanos();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return cpuNanos;
   }
 
   @Override
@@ -125,6 +131,7 @@ final class SimulatedLoop implements EventLoop {
     }
     int eventCount = networkEvents.size();
     long costNanos = eventCount * process.messageCostNanos;
+    cpuNanos += costNanos;
     if (costNanos == 0) {
       completeIteration(eventCount);
     } else {
