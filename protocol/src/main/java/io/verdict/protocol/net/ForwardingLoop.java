@@ -41,6 +41,11 @@ public abstract class ForwardingLoop<L extends EventLoop> implements EventLoop {
   }
 
   @Override
+  public long getCpuNanos() {
+    return loop.getCpuNanos();
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return loop.getMonotonicNanos();
   }
