@@ -7,4 +7,4 @@ The shard now checks the logged [registrations](bug-held-commit-loses-flink-chec
 So a commit that is decided before that node has applied the deletion is still ordered before it; excluding that would put the metadata
 leader on every commit's path.
 
-Test: `RegisteredTransactionTest.abortsAfterATopicDeletionThatNoPartitionReports`.
+Test: `RegisteredTransactionTest.abortsAfterATopicDeletionThatNoPartitionReports`. `abortsAfterATopicDeletionThatItsShardHasNotApplied` shows the remainder, and is expected to fail.

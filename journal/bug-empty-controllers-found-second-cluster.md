@@ -12,4 +12,4 @@ If every broker is down or cut off at that time, the controllers see exactly wha
 
 **Cost.** A cluster's first start takes up to 1 s longer.
 
-**Test.** `SecondClusterTest`.
+**Test.** `SecondClusterTest`. Its `closesNoCommittedKeyWhileEveryBrokerIsDown` shows the remainder, and is expected to fail.

@@ -8,7 +8,6 @@ seconds without inquiries sufficed; that case was known from reading.
 transaction's timeout, also at the producer limit, and is renewed while a registered partition has no quorum. Sparing the epochs with an
 inquiry was rejected, since an election forgets them.
 
-Such epochs count longer against the limit. A Java transaction with offsets and no records registers neither a timeout nor a partition, so
-without inquiries it lasts for the idle timeout.
+Such epochs count longer against the limit. A Java transaction with offsets and no records needed [its own fix](bug-offsets-only-transaction-expires.md).
 
 Tests: the three `outlasts` tests of `RegisteredTransactionTest`.

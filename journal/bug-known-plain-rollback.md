@@ -5,8 +5,8 @@
   plain copies, a committed handle resolved as `ABORTED`.
 - **Cause:** a lost key and a new key are the same request. Only a restore's marker made a shard declare a loss.
 - **Fix:** after a loss, a commit or resolution of an unstored key without a creation time gets `OUTCOME_LOST` until
-  `verdict loss acknowledge` names that loss. That includes every key handle, since a handle does not show whether its
-  call had a creation time. A loss that release 0.2 declared needs no acknowledgement, so an upgrade stops nothing. For
+  `verdict loss acknowledge` names that loss. That includes a key handle, unless its
+  call [had a creation time](bug-dated-key-handle-needs-acknowledgement.md). A loss that release 0.2 declared needs no acknowledgement, so an upgrade stops nothing. For
   the rollback, each native connection begins with the node's earlier runs that the client knows (`RunWitness`). A node
   that has signed such a run but lacks it closes the connection, until every shard has declared a loss. The
   [signature](bug-late-node-erases-restored-cluster.md) keeps a client from inventing a rollback. A directory therefore also remembers the runs that it set aside, or whose loss is declared.

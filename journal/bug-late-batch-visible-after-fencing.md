@@ -4,7 +4,8 @@ An independent tester of the clients called `send` after a Java commit had timed
 visible afterwards: a partition appended any batch that continued the sequence, and its inquiry got the logged commit.
 
 Each new batch now needs the shard's confirmation that its transaction is undecided, as part of the [registrations](bug-held-commit-loses-flink-checkpoint.md),
-where the cost is stated. A batch that reaches its leader before the decision can still be appended after it, and shares the outcome.
+where the cost is stated. A batch that reaches its leader before the decision can still be appended after it, and shares the outcome
+(`batchThatIsAppendedAfterItsAbortIsInvisibleAndBlocksNoReader`).
 
 | Rejected | Why |
 |---|---|

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -36,6 +37,7 @@ final class RecoverCommand implements Callable<Integer> {
       List<AffectedPartition> lostPartitions,
       List<AffectedPartition> movedPartitions,
       List<AffectedPartition> unknownPartitions,
+      Map<String, Map<String, String>> suspendedSettings,
       List<Integer> unreachableNodeIds,
       List<String> consequences) {}
 
@@ -64,6 +66,7 @@ final class RecoverCommand implements Callable<Integer> {
               findings.lostPartitions(),
               findings.movedPartitions(),
               findings.unknownPartitions(),
+              findings.suspendedSettings(),
               findings.unreachableNodeIds(),
               describeConsequences(findings.survivors()));
       output.printReport(report, () -> formatReport(report));
@@ -80,8 +83,9 @@ final class RecoverCommand implements Callable<Integer> {
 
   private static String describeConsequence(int groupId) {
     if (groupId == GroupIds.METADATA) {
-      return "Metadata log: the latest topics, settings, users and ACLs may be lost, so an earlier"
-          + " retention may apply again. Restart every broker and client afterwards.";
+      return "Metadata log: the latest topics, settings, users and ACLs may be lost, so retention"
+          + " and compaction stop until you set them again with `verdict topic alter`."
+          + " Restart every broker and client afterwards.";
     }
     return GroupIds.isPartition(groupId)
         ? "Partitions: the latest records may be lost and their offsets reused, so a committed"
@@ -115,6 +119,11 @@ final class RecoverCommand implements Callable<Integer> {
         lines,
         report.unknownPartitions(),
         "is the new name of a partition that the surviving metadata lacks; it stays on brokers");
+    report
+        .suspendedSettings()
+        .forEach(
+            (topic, settings) ->
+                lines.add("Topic %s no longer deletes by %s.".formatted(topic, settings)));
     lines.addAll(report.consequences());
     if (!report.unreachableNodeIds().isEmpty()) {
       lines.add(

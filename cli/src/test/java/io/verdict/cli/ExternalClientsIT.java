@@ -23,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third-party clients and tools that .ci/install-kafka-clients installs. */
 @EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
@@ -201,6 +202,30 @@ class ExternalClientsIT {
         .containsExactly("Failed to find group coordinator");
     assertThat(StockClients.getValues(clients.readPartition(partition, 2)))
         .containsExactly("plain", "idempotent");
+  }
+
+  @Test
+  @ExpectedToFail("kafkajs-retry-drops-moved-partition: a retry skips the brokers that answered")
+  void kafkajsResendsToAMovedPartition() throws Exception {
+    assertThat(sendAfterLeaderChange("default")).doesNotContain("resolved, 1 stored");
+  }
+
+  @Test
+  void kafkajsDropsNothingWithOnePartitionPerSendOrWithoutRetries() throws Exception {
+    assertThat(sendAfterLeaderChange("single-partition"))
+        .containsExactly("resolved, 2 stored", "resolved, 2 stored");
+    assertThat(sendAfterLeaderChange("no-retries"))
+        .containsExactly("rejected, 1 stored", "resolved, 2 stored");
+  }
+
+  @Test
+  void kafkajsKeepsAFormerLeaderAfterANonRetriableError() throws Exception {
+    assertThat(sendAfterLeaderChange("non-retriable-error"))
+        .containsExactly("rejected, 1 stored", "rejected, 1 stored");
+  }
+
+  private static List<String> sendAfterLeaderChange(String mode) throws Exception {
+    return getLines(runScript(List.of("node"), "/kafkajs_leader_change.js", servers + " " + mode));
   }
 
   @Test

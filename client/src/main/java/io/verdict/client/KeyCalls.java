@@ -8,6 +8,7 @@ import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Clock;
@@ -31,10 +32,24 @@ record KeyCalls(AdminSession session, Clock clock) {
       "A key's creation time needs cluster version 2; upgrade every node first";
 
   void resolveHandle(Call<FinalOutcome> call, KeyHandle handle) {
+    if (handle.hasCreationTime()) {
+      call.runWithMetadata(
+          () ->
+              sendResolution(
+                  call, handle, session.cluster.getMetadata().getClusterVersion() >= Versions.V3));
+    } else {
+      sendResolution(call, handle, /* isDated= */ false);
+    }
+  }
+
+  private void sendResolution(Call<FinalOutcome> call, KeyHandle handle, boolean isDated) {
     sendRequest(
         call,
         handle.key(),
-        requestId -> new ResolveKey(requestId, handle.key(), handle.logTimeMillis()),
+        requestId ->
+            isDated
+                ? new ResolveDatedHandle(requestId, handle.key(), handle.logTimeMillis())
+                : new ResolveKey(requestId, handle.key(), handle.logTimeMillis()),
         response ->
             convertStatus(
                 call, handle.key(), response, status -> call.complete(toOutcome(handle, status))));

@@ -292,7 +292,8 @@ final class TransactionRegistry {
   KeyHandle createKeyHandle(String key, @Nullable Instant creationTime) {
     long logTimeMillis = logTimesMillis.get(getKeyShard(key));
     long ageMillis = creationTime == null ? 0 : KeyAge.computeAgeMillis(creationTime, clock);
-    return new KeyHandle(clusterId, key, Math.max(0, logTimeMillis - ageMillis));
+    return new KeyHandle(
+        clusterId, key, Math.max(0, logTimeMillis - ageMillis), creationTime != null);
   }
 
   /** Returns the commit request of {@code transaction}. */

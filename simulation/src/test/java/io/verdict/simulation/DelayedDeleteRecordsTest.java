@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.metadata.AdminOperation;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -13,6 +14,7 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTop
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedDeleteRecordsTest {
   private static final String TOPIC = "purged";
@@ -48,6 +50,41 @@ class DelayedDeleteRecordsTest {
     assertThat(client.callNode(leader, new DeleteRecordsRequestData().setTopics(List.of(topic))))
         .isEqualTo(Errors.NONE);
     assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void deletesAllRecordsLongAfterAnAbandonedRequest() {
+    assertThat(deleteAfterAbandonedRequest(ofSeconds(10))).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "abandoned-deletion-limits-next: the request counts as a retry",
+      withExceptions = AssertionError.class)
+  void deletesAllRecordsDirectlyAfterAnAbandonedRequest() {
+    assertThat(deleteAfterAbandonedRequest(ofSeconds(1))).isEqualTo(2);
+  }
+
+  /** Returns the resulting log start offset. */
+  private long deleteAfterAbandonedRequest(Duration interval) {
+    scenario.performOperation(Topics.createOperation(TOPIC, 1));
+    commitRecord("first");
+    scenario.runFor(ofSeconds(1));
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId());
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    var topic =
+        new DeleteRecordsTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new DeleteRecordsPartition().setOffset(-1)));
+    var request = new DeleteRecordsRequestData().setTopics(List.of(topic));
+    assertThat(client.callNode(leader, request)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    commitRecord("second");
+    scenario.runFor(interval);
+
+    if (client.callNode(leader, request) != Errors.NONE) {
+      assertThat(client.callNode(leader, request)).as("the retry").isEqualTo(Errors.NONE);
+    }
+    return leader.findPartition(getGroupId()).getLogStartOffset();
   }
 
   private int getGroupId() {

@@ -2,13 +2,17 @@ package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Aborted;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.Committed;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +54,23 @@ class LossDeclarationTest {
     clients.acknowledgeLoss(clients.getLoss());
     restartFromSnapshots();
     clients.commitNewKey(producer, "order");
+  }
+
+  @Test
+  void handleOfAKeyCreatedAfterTheLossNeedsNoAcknowledgement() throws IOException {
+    Instant earlierTime = clients.getNow();
+    restoreNodes(ClusterCopy.createBackup(scenario, earlierTime));
+    var producer = clients.openProducer(null);
+    clients.waitFor(producer.closeAsync());
+
+    Handle later = clients.commitKey(producer, "later", clients.getNow()).handle();
+    assertThat(clients.resolveHandle(Handle.parse(later.toString()))).isInstanceOf(Aborted.class);
+    for (Instant creationTime : Arrays.asList(earlierTime, null)) {
+      Handle handle = clients.commitKey(producer, "other", creationTime).handle();
+      clients.assertError(
+          clients.admin.resolveOutcomeAsync(Handle.parse(handle.toString())),
+          ErrorCode.OUTCOME_LOST);
+    }
   }
 
   @Test

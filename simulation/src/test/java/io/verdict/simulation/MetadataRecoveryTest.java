@@ -10,7 +10,9 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
+import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
+import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
@@ -31,7 +33,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
 class MetadataRecoveryTest {
@@ -214,6 +218,62 @@ class MetadataRecoveryTest {
     assertThat(recoverCluster().lostPartitions()).isEmpty();
 
     assertThat(getLeader(groupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "retention.ms, 1000, -1",
+    "retention.bytes, 0, -1",
+    "cleanup.policy, compact, delete"
+  })
+  void deletesNothingByASettingThatWasReplaced(String key, String earlierValue, String lostValue)
+      throws IOException {
+    int groupId = createTopic("kept", 3);
+    waitFor(
+        openAdmin()
+            .configureTopicAsync(
+                "kept", Map.of(key, earlierValue, "segment.ms", "1000"), List.of()));
+    scenario.runFor(Duration.ofSeconds(1));
+    getSurvivor().killProcess();
+    waitFor(openAdmin().configureTopicAsync("kept", Map.of(key, lostValue), List.of()));
+    commitRecords("kept");
+    loseControllerMajority();
+
+    assertThat(recoverCluster().suspendedSettings()).containsKey("kept");
+    scenario.runFor(Duration.ofSeconds(90));
+
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "recover-misses-unknown-broker: its replicas count as deleted",
+      withExceptions = AssertionError.class)
+  void keepsReplicasOfABrokerThatNoSurvivorKnows() throws IOException {
+    SimulatedNode broker = scenario.cluster.brokers.get(5);
+    waitFor(openAdmin().performOperationAsync(new DrainBroker(broker.getNodeId(), true)));
+    scenario.runFor(Duration.ofSeconds(30));
+    broker.killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    waitFor(openAdmin().performOperationAsync(new UnregisterBroker(broker.getNodeId())));
+    scenario.runFor(Duration.ofSeconds(40));
+    getSurvivor().killProcess();
+    broker.startProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    int groupId = createTopicWithRecords("single", 1);
+    waitFor(
+        openAdmin()
+            .performOperationAsync(
+                new ReassignPartition("single", 0, new int[] {broker.getNodeId()})));
+    scenario.runFor(Duration.ofSeconds(10));
+    loseControllerMajority();
+    broker.killProcess();
+
+    createProcedure().recoverCluster();
+    startNodes();
+
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(broker.findReplica(groupId)).as("the only replica").isNotNull();
   }
 
   private int[] movePartitionInLostInterval(String topic, int groupId) {

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.Committed;
 import io.verdict.client.FinalOutcome;
@@ -22,6 +23,9 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.ReadResult;
+import io.verdict.server.node.NodeLoop;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +34,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +143,28 @@ final class OutcomeClients {
                     })
                 .send(request));
     return waitFor(response);
+  }
+
+  /** Returns how many records a consumer gets from the first MiB of a partition. */
+  int countRecords(int groupId) {
+    Partition partition = scenario.cluster.findLeader(groupId).findPartition(groupId);
+    CompletableFuture<ReadResult> result = new CompletableFuture<>();
+    scenario.cluster.findLeader(groupId).getLoops().stream()
+        .map(NodeLoop::context)
+        .filter(context -> context.ownsGroup(groupId))
+        .forEach(
+            context ->
+                context
+                    .loop()
+                    .execute(
+                        () ->
+                            partition
+                                .getReader()
+                                .readBatches(
+                                    partition.getLogStartOffset(), 1 << 20, result::complete)));
+    return waitFor(result).batches().stream()
+        .mapToInt(batch -> Iterables.size(MemoryRecords.readableRecords(batch).records()))
+        .sum();
   }
 
   ClusterLoss getLoss() {

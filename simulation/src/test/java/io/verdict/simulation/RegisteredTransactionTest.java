@@ -3,22 +3,34 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.kafka.transaction.KafkaProducerId;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A shard knows a stock producer's transaction from its log, not from the partitions' inquiries.
@@ -124,6 +136,81 @@ class RegisteredTransactionTest {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void offsetsWithoutRecordsOutlastAnOutage() {
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+    producer = client.initializeProducer(TRANSACTIONAL_ID);
+    var topic =
+        new TxnOffsetCommitRequestTopic()
+            .setName(WRITTEN.topic())
+            .setPartitions(List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(1)));
+    var request =
+        new TxnOffsetCommitRequestData()
+            .setTransactionalId(TRANSACTIONAL_ID)
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.producerEpoch())
+            .setGroupId("filter")
+            .setTopics(List.of(topic));
+    assertThat(
+            KafkaRequests.getError(
+                client.callCoordinator(CoordinatorType.GROUP, "filter", request)))
+        .isEqualTo(Errors.NONE);
+
+    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(IDLE_TIMEOUT.multipliedBy(4));
+    scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+
+    assertThat(commitTransaction()).as("the commit after the outage").isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void batchThatIsAppendedAfterItsAbortIsInvisibleAndBlocksNoReader() {
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof RegistrationResult) {
+            scenario.simulation.setInterceptor((from, to, later) -> 0);
+            return Duration.ofMillis(200).toNanos();
+          }
+          return 0;
+        });
+    client.connections.sendToNode(
+        scenario.cluster.findLeader(getGroupId(UNWRITTEN)).getNodeId(),
+        createProduce(UNWRITTEN, 0),
+        (error, response) -> {});
+    scenario.runFor(Duration.ofMillis(50));
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.openProducer(TRANSACTIONAL_ID);
+    assertThat(getLogEndOffset(UNWRITTEN)).as("at the abort").isZero();
+    scenario.runFor(ofSeconds(5));
+
+    int groupId = getGroupId(UNWRITTEN);
+    assertThat(scenario.cluster.findLeader(groupId).findPartition(groupId).getLastStableOffset())
+        .isEqualTo(1);
+    assertThat(clients.countRecords(groupId)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "commit-beats-topic-deletion: the shard uses its node's metadata",
+      withExceptions = AssertionError.class)
+  void abortsAfterATopicDeletionThatItsShardHasNotApplied() {
+    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(Errors.NONE);
+    int shard = KafkaProducerId.decodeId(producer.producerId()).toTransactionId(0, 3).shard();
+    String shardHost = scenario.cluster.findLeader(GroupIds.getShardGroupId(shard)).getHost();
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof InquireOutcome
+                    || (target.equals(shardHost)
+                        && (message instanceof MetadataUpdate
+                            || (message instanceof RaftMessage.Append append
+                                && append.groupId() == GroupIds.METADATA)))
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    scenario.performOperation(new AdminOperation.DeleteTopic(UNWRITTEN.topic()));
+
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
   private void openConnectProducer() {
     client = new BlockingKafkaClient(scenario, /* isJava= */ true, "connector-producer-source-0");
     producer = client.initializeProducer(TRANSACTIONAL_ID);
@@ -161,6 +248,10 @@ class RegisteredTransactionTest {
   }
 
   private Errors sendBatch(TopicPartition partition, int sequence) {
+    return client.callLeader(partition, createProduce(partition, sequence));
+  }
+
+  private ProduceRequestData createProduce(TopicPartition partition, int sequence) {
     MemoryRecords records =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE,
@@ -168,8 +259,7 @@ class RegisteredTransactionTest {
             producer.producerEpoch(),
             sequence,
             new SimpleRecord(Topics.createValue(0, 0, sequence)));
-    return client.callLeader(
-        partition, KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records));
+    return KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records);
   }
 
   private int getGroupId(TopicPartition partition) {

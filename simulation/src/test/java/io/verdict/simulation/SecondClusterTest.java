@@ -2,6 +2,8 @@ package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.KeyStatus;
+import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.health.ClusterSurvey;
 import io.verdict.server.health.Diagnosis;
 import io.verdict.server.health.Problem;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every controller starts with an empty directory, as after a volume was not mounted. */
 class SecondClusterTest {
@@ -47,6 +50,30 @@ class SecondClusterTest {
     scenario.waitUntil(Duration.ofSeconds(10), survey::isDone);
 
     assertThat(new Diagnosis(survey.join()).getStatus()).isEqualTo(Problem.Status.OUTAGE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "empty-controllers-found-second-cluster: no running node knows the first",
+      withExceptions = AssertionError.class)
+  void closesNoCommittedKeyWhileEveryBrokerIsDown() {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    clients.commitNewKey(clients.openProducer(null), "order");
+    clients.killProcess();
+    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+    startEmptyControllers();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    var state =
+        new Resolver(scenario.context, scenario.cluster, "operator")
+            .admin
+            .resolveKeyAsync("order")
+            .thenApply(KeyStatus::state)
+            .exceptionally(failure -> null);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(state.getNow(null)).isNotEqualTo(KeyState.CLOSED);
   }
 
   private void startEmptyControllers() {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One controller holds a commit that the others have overwritten, and then leads after a loss. */
 class UnprovenTailTest {
@@ -104,6 +105,22 @@ class UnprovenTailTest {
     assertAnswersAreStable();
     clients.assertWithheld(
         clients.openProducer(null), KEY, clients.getNow(), ErrorCode.OUTCOME_LOST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "recover-delivers-aborted-order: partitions follow an unproven commit",
+      withExceptions = AssertionError.class)
+  void recoveryDeliversNoAbortedRecord() {
+    cancelWithoutTailHolder();
+
+    otherControllers.forEach(SimulatedNode::eraseDisk);
+    clients.recoverGroups();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(clients.countRecords(cluster.getMetadata().getTopic("outcomes").groupIds()[0]))
+        .as("delivered records")
+        .isEqualTo(1);
   }
 
   private void cancelWithoutTailHolder() {

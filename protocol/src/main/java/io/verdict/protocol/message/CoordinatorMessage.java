@@ -225,6 +225,14 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage, Forwardable {}
 
   /**
+   * As {@link ResolveKey}, for a handle whose log time precedes its key's creation. Needs cluster
+   * version 3.
+   */
+  @Tag(130)
+  record ResolveDatedHandle(long requestId, String key, long handleLogTimeMillis)
+      implements CoordinatorMessage, Forwardable {}
+
+  /**
    * Asks which commits a shard may no longer store. That only grows, so it also bounds earlier
    * answers.
    */

@@ -25,6 +25,7 @@ final class HandleFormat {
   private static final Pattern PREFIX = Pattern.compile("(txn|key)([0-9]{1,4})-");
   private static final int MAX_BYTES = 64 + Limits.MAX_KEY_BYTES;
   private static final int MAX_LENGTH = 2 * MAX_BYTES;
+  private static final long MAX_PADDED_VARINT = (1L << 56) - 1;
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private HandleFormat() {}
@@ -42,6 +43,11 @@ final class HandleFormat {
   static String formatHandle(KeyHandle handle) {
     ByteBuffer body = createBody(handle.clusterId());
     writeVarint(body, handle.logTimeMillis());
+    if (handle.hasCreationTime() && handle.logTimeMillis() <= MAX_PADDED_VARINT) {
+      // Older releases read a varint with a redundant zero byte as the same number.
+      int lastIndex = body.position() - 1;
+      body.put(lastIndex, (byte) (body.get(lastIndex) | 0x80)).put((byte) 0);
+    }
     return formatBody(KEY_PREFIX, body.put(handle.key().getBytes(UTF_8)));
   }
 
@@ -72,12 +78,15 @@ final class HandleFormat {
   }
 
   private static Handle readKeyHandle(UUID clusterId, ByteBuffer body) {
+    int firstIndex = body.position();
     long logTimeMillis = readVarint(body);
+    int lastIndex = body.position() - 1;
+    boolean hasCreationTime = lastIndex > firstIndex && body.get(lastIndex) == 0;
     String key = UTF_8.decode(body).toString();
     if (!Limits.isValidKey(key)) {
       throw createError("its key is empty or longer than " + Limits.MAX_KEY_BYTES + " bytes");
     }
-    return new KeyHandle(clusterId, key, logTimeMillis);
+    return new KeyHandle(clusterId, key, logTimeMillis, hasCreationTime);
   }
 
   private static Handle readTransactionHandle(UUID clusterId, ByteBuffer body) {

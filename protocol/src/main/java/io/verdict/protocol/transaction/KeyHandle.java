@@ -8,8 +8,16 @@ import java.util.UUID;
  *
  * @param logTimeMillis a log time that the key's shard reported before the first attempt was sent.
  *     Any earlier time is safe, and only shortens the resolve window
+ * @param hasCreationTime whether {@code logTimeMillis} precedes the key's creation, and not only
+ *     the call that returned this handle
  */
-public record KeyHandle(UUID clusterId, String key, long logTimeMillis) implements Handle {
+public record KeyHandle(UUID clusterId, String key, long logTimeMillis, boolean hasCreationTime)
+    implements Handle {
+  /** Creates the handle of a call without a creation time. */
+  public KeyHandle(UUID clusterId, String key, long logTimeMillis) {
+    this(clusterId, key, logTimeMillis, false);
+  }
+
   /** As {@link Handle#parse}, but also rejects a transaction handle. */
   public static KeyHandle parse(String text) {
     if (Handle.parse(text) instanceof KeyHandle handle) {

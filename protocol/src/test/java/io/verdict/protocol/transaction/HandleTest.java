@@ -27,6 +27,9 @@ class HandleTest {
             new TransactionHandle(
                 CLUSTER_ID,
                 new TransactionId(Long.MAX_VALUE, Integer.MAX_VALUE, 254, Long.MAX_VALUE)),
+            new KeyHandle(CLUSTER_ID, "key", 0),
+            new KeyHandle(CLUSTER_ID, "key", 0, /* hasCreationTime= */ true),
+            new KeyHandle(CLUSTER_ID, "key", (1L << 56) - 1, /* hasCreationTime= */ true),
             new KeyHandle(CLUSTER_ID, "€".repeat(Limits.MAX_KEY_BYTES / 3), Long.MAX_VALUE))) {
       assertThat(Handle.parse(" " + handle + "\r\n")).isEqualTo(handle);
     }

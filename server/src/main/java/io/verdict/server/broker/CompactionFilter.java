@@ -33,6 +33,7 @@ final class CompactionFilter {
   private final Set<Long> producerIds;
   private final LatestOffsets latestOffsets;
   private final Map<Long, Queue<Long>> retriableOffsetsByProducer = new HashMap<>();
+  private long firstSkippedOffset = Long.MAX_VALUE;
 
   /**
    * Creates the filter of a pass from the log start offset {@code startOffset}.
@@ -52,8 +53,17 @@ final class CompactionFilter {
     return latestOffsets.getKeyCount() >= MAX_KEY_COUNT;
   }
 
+  /** Returns the offset at which the pass must end, because later keys are not indexed. */
+  long getFirstSkippedOffset() {
+    return firstSkippedOffset;
+  }
+
   /** Must receive all batches of the pass, in offset order, before any is filtered. */
   void indexBatch(CompactedBatch batch) {
+    if (isFull()) {
+      firstSkippedOffset = Math.min(firstSkippedOffset, batch.baseOffset());
+      return;
+    }
     if (producerIds.contains(batch.producerId())) {
       retriableOffsetsByProducer
           .computeIfAbsent(batch.producerId(), id -> EvictingQueue.create(RETRIABLE_BATCH_COUNT))

@@ -92,7 +92,7 @@ final class CompactionPass {
     if (readOffset < endOffset && !filter.isFull()) {
       visitNextPage(filter::indexBatch, this::indexKeys);
     } else {
-      endOffset = readOffset;
+      endOffset = Math.min(readOffset, filter.getFirstSkippedOffset());
       readOffset = chunkStartOffset;
       copySurvivors();
     }

@@ -49,7 +49,7 @@ public final class RecoveryPlanner {
   }
 
   List<Change> planChanges(UUID recoveredTopicId) {
-    List<Change> changes = new ArrayList<>();
+    List<Change> changes = new ArrayList<>(RetentionSuspension.planChanges(metadata));
     for (PartitionMetadata partition : metadata.getPartitions()) {
       int groupId = partition.groupId();
       if (inventory.hasMoved(partition)) {

@@ -38,6 +38,7 @@ import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
@@ -267,6 +268,10 @@ public final class Coordinator {
             routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
     dispatcher.register(
         ResolveKey.class,
+        (connection, message) ->
+            routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
+    dispatcher.register(
+        ResolveDatedHandle.class,
         (connection, message) ->
             routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
     dispatcher.register(

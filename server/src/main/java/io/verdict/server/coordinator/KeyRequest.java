@@ -2,6 +2,7 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.transaction.Limits;
 
@@ -26,6 +27,11 @@ record KeyRequest(
   static KeyRequest fromMessage(ResolveKey message) {
     return new KeyRequest(
         message.requestId(), message.key(), true, message.handleLogTimeMillis(), 0, false);
+  }
+
+  static KeyRequest fromMessage(ResolveDatedHandle message) {
+    return new KeyRequest(
+        message.requestId(), message.key(), true, message.handleLogTimeMillis(), 0, true);
   }
 
   static KeyRequest fromMessage(QueryDatedKey message) {

@@ -17,6 +17,7 @@ import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.SendTimeBounds;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import io.verdict.server.kafka.transaction.CurrentTransactionReader;
+import io.verdict.server.kafka.transaction.ShardClient;
 import io.verdict.server.runtime.LoopContext;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,10 @@ final class GroupLoop {
 
   LoopContext getContext() {
     return kafka.getContext();
+  }
+
+  ShardClient getShards() {
+    return kafka.shards;
   }
 
   CurrentTransactionReader getCurrentTransactions() {

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one membership request of the classic protocol or of KIP-848. */
 final class MembershipHandler {
+  /** Kafka's state machine logs an error at this interval while no static member rejoins. */
+  private static final int MIN_REBALANCE_TIMEOUT_MILLIS = 1_000;
+
   private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
   private static final int MAX_REGEX_LENGTH = 1_024;
@@ -58,6 +61,7 @@ final class MembershipHandler {
     if (version == 0) {
       data.setRebalanceTimeoutMs(data.sessionTimeoutMs());
     }
+    data.setRebalanceTimeoutMs(Math.max(MIN_REBALANCE_TIMEOUT_MILLIS, data.rebalanceTimeoutMs()));
     Reply<JoinGroupResponseData> reply =
         new Reply<>(
             response -> request.sendResponse(new JoinGroupResponse(response, version).data()),

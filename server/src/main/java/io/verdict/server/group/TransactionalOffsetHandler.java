@@ -6,6 +6,8 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
@@ -15,6 +17,7 @@ import io.verdict.server.group.RequestValidator.Topic;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
+import io.verdict.server.kafka.transaction.ShardClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,14 +102,58 @@ final class TransactionalOffsetHandler {
     KafkaProducerId producer = KafkaProducerId.decodeId(data.producerId());
     int shardCount =
         Objects.requireNonNull(loop.getContext().cluster().getDescription()).shardCount();
+    TransactionId id = producer.toTransactionId(sequence, shardCount);
     commitOffsets(
         ClientContext.fromRequest(request),
         data,
-        producer.toTransactionId(sequence, shardCount),
+        id,
         producer.getTimeoutMillis(),
         request.isValidTransactionTimeout(producer.timeoutSeconds()),
         precondition,
-        response -> sendResponse(request, response));
+        response -> {
+          // Protocol V1 registers its transaction in AddOffsetsToTxn.
+          if (request.isProtocolV1Write() || !hasWrittenOffset(response)) {
+            sendResponse(request, response);
+          } else {
+            registerOffsets(request, data, id, producer.getTimeoutMillis(), response);
+          }
+        });
+  }
+
+  private static boolean hasWrittenOffset(TxnOffsetCommitResponseData response) {
+    return response.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(partition -> partition.errorCode() == Errors.NONE.code());
+  }
+
+  /**
+   * Sends {@code response} once the shard has logged the transaction, whose epoch then outlasts an
+   * outage of the offsets partition. EndTxn reports a transaction that has already ended.
+   */
+  private void registerOffsets(
+      KafkaRequest request,
+      TxnOffsetCommitRequestData data,
+      TransactionId id,
+      int timeoutMillis,
+      TxnOffsetCommitResponseData response) {
+    ShardClient shards = loop.getShards();
+    if (!shards.hasQuorum(id.shard())) {
+      sendError(request, data, Errors.TRANSACTION_ABORTABLE);
+      return;
+    }
+    // This loop's metadata may be older than that of the partition's loop.
+    int groupId =
+        OffsetsTopic.findPartition(loop.getContext().cluster().getMetadata(), data.groupId());
+    int[] groupIds = groupId == OffsetsTopic.NO_PARTITION ? new int[0] : new int[] {groupId};
+    shards.registerTransaction(
+        new TransactionRegistration(id, /* hasWrites= */ false, groupIds, timeoutMillis),
+        error -> {
+          if (error == ErrorCode.NO_QUORUM || error == ErrorCode.OVERLOADED) {
+            sendError(request, data, Errors.COORDINATOR_NOT_AVAILABLE);
+          } else {
+            sendResponse(request, response);
+          }
+        });
   }
 
   private static void sendError(

@@ -12,6 +12,7 @@ import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.server.controller.ReplicaInventory;
+import io.verdict.server.controller.RetentionSuspension;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,12 +56,14 @@ public final class RecoveryProcedure {
    * @param lostPartitions those without a surviving replica, which are created again, empty
    * @param movedPartitions those whose reassignment the surviving metadata lacks
    * @param unknownPartitions those that the surviving metadata lacks, under their new names
+   * @param suspendedSettings the former values of the retention settings, by topic name
    */
   public record Findings(
       List<Survivor> survivors,
       List<AffectedPartition> lostPartitions,
       List<AffectedPartition> movedPartitions,
       List<AffectedPartition> unknownPartitions,
+      Map<String, Map<String, String>> suspendedSettings,
       List<Integer> unreachableNodeIds) {
     public boolean needsRecovery() {
       return !survivors.isEmpty() || !lostPartitions.isEmpty();
@@ -107,6 +110,7 @@ public final class RecoveryProcedure {
         partitions.listLostPartitions(),
         isMetadataLost ? partitions.listMovedPartitions() : List.of(),
         isMetadataLost ? partitions.listUnknownPartitions() : List.of(),
+        isMetadataLost ? RetentionSuspension.listSuspendedSettings(metadata) : Map.of(),
         List.copyOf(unreachableNodeIds));
   }
 
@@ -135,6 +139,7 @@ public final class RecoveryProcedure {
         lostPartitions,
         findings.movedPartitions(),
         unknownPartitions,
+        findings.suspendedSettings(),
         List.copyOf(unreachableNodeIds));
   }
 

@@ -56,6 +56,7 @@ import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.RefreshProducer;
 import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
@@ -213,6 +214,11 @@ public final class MessageGuard {
         (principal, lookup) ->
             authorizer.authorizeRequest(principal, DESCRIBE, IDEMPOTENCY_KEY, lookup.key()),
         (lookup, error) -> createKeyRefusal(lookup.requestId(), error));
+    addRule(
+        ResolveDatedHandle.class,
+        (principal, resolve) ->
+            authorizer.authorizeRequest(principal, RESOLVE, IDEMPOTENCY_KEY, resolve.key()),
+        (resolve, error) -> createKeyRefusal(resolve.requestId(), error));
     addRule(
         ResolveKey.class,
         (principal, resolve) ->

@@ -19,6 +19,7 @@ import io.verdict.protocol.security.ScramVerifier;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorizerTest {
   private static final String USER = "User:checkout";
@@ -51,6 +52,17 @@ class AuthorizerTest {
     assertThat(
             outdated.authorizeRequest(USER, READ, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME))
         .isEqualTo(ErrorCode.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("restart-restores-revoked-access: a recovery needs the checkpoint's ACLs")
+  void outdatedClusterAclAllowsNothing() {
+    addAcls(new Acl(USER, ALL, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME, false, false));
+    Authorizer outdated = new Authorizer(authorizer.getPolicy(), image, () -> false);
+
+    assertThat(
+            outdated.authorizeRequest(USER, READ, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME))
+        .isEqualTo(ErrorCode.NO_QUORUM);
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.connection.SendTimeBounds;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -27,6 +28,9 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /** Advances the log start offsets of partitions, on a majority of their replicas. */
 final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData> {
+  /** Exceeds the Java client's default {@code retry.backoff.max.ms} of 1 s. */
+  private static final long INITIAL_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final KafkaLoop loop;
 
   private record Result(Errors error, long offset) {
@@ -35,9 +39,12 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
     }
   }
 
+  /** A high watermark. Only a request within {@code retryWindowNanos} counts as the retry. */
+  private record Observation(long offset, long timeNanos, long retryWindowNanos) {}
+
   /** What a connection's requests for offset -1 have found, until they are repeated. */
   private static final class ObservedHighWatermarks implements ConnectionAttachment {
-    final Map<Integer, Long> offsetsByGroupId = new HashMap<>();
+    final Map<Integer, Observation> offsetsByGroupId = new HashMap<>();
   }
 
   DeleteRecordsHandler(KafkaLoop loop) {
@@ -96,14 +103,19 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
    */
   private void deleteAllRecords(
       KafkaConnection connection, int groupId, Consumer<Result> callback) {
-    Map<Integer, Long> observedOffsets =
+    Map<Integer, Observation> observedOffsets =
         connection.getAttachment(ObservedHighWatermarks.class, ObservedHighWatermarks::new)
             .offsetsByGroupId;
-    Long observedOffset = observedOffsets.remove(groupId);
-    if (observedOffset != null) {
-      callLeader(groupId, observedOffset, callback);
+    Observation previous = observedOffsets.remove(groupId);
+    if (previous != null
+        && loop.getEventLoop().getMonotonicNanos() - previous.timeNanos()
+            <= previous.retryWindowNanos()) {
+      callLeader(groupId, previous.offset(), callback);
       return;
     }
+    // The window grows, so that a client with any backoff succeeds.
+    long retryWindowNanos =
+        previous == null ? INITIAL_RETRY_WINDOW_NANOS : 2 * previous.retryWindowNanos();
     callLeader(
         groupId,
         DeleteRecordsRequest.HIGH_WATERMARK,
@@ -118,7 +130,12 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
                   SendTimeBounds.Bound::monotonicNanos,
                   order -> callLeader(groupId, result.offset(), callback),
                   () -> {
-                    observedOffsets.put(groupId, result.offset());
+                    observedOffsets.put(
+                        groupId,
+                        new Observation(
+                            result.offset(),
+                            loop.getEventLoop().getMonotonicNanos(),
+                            retryWindowNanos));
                     callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
                   });
         });
