@@ -10,6 +10,8 @@ import io.verdict.protocol.ErrorCode;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -82,6 +86,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       Consumer<?, ?> rangeStore,
       OutcomeProducer<?, ?> producer,
       OutcomeResolver resolver,
+      UUID clusterId,
       Function<String, Optional<UUID>> findTopicId,
       Collection<String> topics,
       RecordHandler<K, V> handler,
@@ -92,7 +97,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     this.resolver = resolver;
     this.handler = handler;
     this.executor = executor;
-    completedRanges = new CompletedRanges<>(consumer, rangeStore, findTopicId);
+    completedRanges = new CompletedRanges<>(consumer, rangeStore, clusterId, findTopicId);
     consumer.subscribe(topics, completedRanges);
   }
 
@@ -126,17 +131,20 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     List<AutoCloseable> opened = new ArrayList<>();
     try {
       VerdictAdmin admin = addResource(opened, VerdictAdmin.open(connection));
+      VerdictProducer<byte[], byte[]> producer =
+          addResource(
+              opened,
+              VerdictProducer.open(
+                  connection, new ByteArraySerializer(), new ByteArraySerializer()));
       return new AtMostOnceConsumer<>(
           addResource(opened, new KafkaConsumer<K, V>(consumerProperties)),
           addResource(
               opened,
               new KafkaConsumer<>(
                   storeProperties, new ByteArrayDeserializer(), new ByteArrayDeserializer())),
-          addResource(
-              opened,
-              VerdictProducer.open(
-                  connection, new ByteArraySerializer(), new ByteArraySerializer())),
+          producer,
           admin,
+          producer.getClusterId(),
           topic -> findTopicId(admin, topic),
           topics,
           handler,
@@ -242,6 +250,10 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
         || failure instanceof SocketException
         || failure instanceof InterruptedIOException
         || failure instanceof UnknownHostException
+        || failure instanceof HttpTimeoutException
+        || failure instanceof SSLException
+        || failure instanceof ClosedChannelException
+        || failure instanceof TimeoutException
         || (failure != null && isTransient(failure.getCause()));
   }
 

@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param identity null if release 0.2 stored the range
  */
 record CompletedRange(long startOffset, long endOffset, @Nullable Identity identity) {
-  private static final String TOPIC_ID_PATTERN =
-      "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+  private static final String UUID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
 
   private static final Pattern METADATA =
       Pattern.compile(
-          "(\\d{1,18})(?: (" + TOPIC_ID_PATTERN + ") (-?\\d{1,10}) (\\p{XDigit}{1,16}))?");
+          "(\\d{1,18})(?: ("
+              + UUID_PATTERN
+              + ") ("
+              + UUID_PATTERN
+              + ") (-?\\d{1,10}) (\\p{XDigit}{1,16}))?");
 
   /**
    * Tells the range's records from later ones at the same offsets, which a recreated topic, a
@@ -34,9 +37,9 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
           && record.timestamp() <= maxTimestamp;
     }
 
-    Identity raiseBounds(long leaderEpoch, long timestamp) {
-      return new Identity(
-          topicId, Math.max(maxLeaderEpoch, leaderEpoch), Math.max(maxTimestamp, timestamp));
+    /** Leader epochs rise with the offset, and timestamps need not. */
+    Identity appendRecords(long leaderEpoch, long timestamp) {
+      return new Identity(topicId, leaderEpoch, Math.max(maxTimestamp, timestamp));
     }
   }
 
@@ -45,23 +48,29 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
       UUID topicId, long startOffset, List<? extends ConsumerRecord<?, ?>> records) {
     Identity identity = new Identity(topicId, -1, ConsumerRecord.NO_TIMESTAMP);
     for (ConsumerRecord<?, ?> record : records) {
-      identity = identity.raiseBounds(record.leaderEpoch().orElse(-1), record.timestamp());
+      // Kafka's consumer reports no leader epoch for a record that it cannot deserialize.
+      identity =
+          identity.appendRecords(
+              record.leaderEpoch().orElse(Integer.MAX_VALUE), record.timestamp());
     }
     return new CompletedRange(startOffset, records.get(records.size() - 1).offset() + 1, identity);
   }
 
-  static Optional<CompletedRange> decodeRange(@Nullable OffsetAndMetadata stored) {
+  /** Ignores the metadata of another cluster, which MirrorMaker copies with a translated offset. */
+  static Optional<CompletedRange> decodeRange(UUID clusterId, @Nullable OffsetAndMetadata stored) {
     Matcher matcher = METADATA.matcher(stored == null ? "" : stored.metadata());
-    if (stored == null || !matcher.matches()) {
+    if (stored == null
+        || !matcher.matches()
+        || (matcher.group(2) != null && !matcher.group(2).equals(clusterId.toString()))) {
       return Optional.empty();
     }
     Identity identity =
         matcher.group(2) == null
             ? null
             : new Identity(
-                UUID.fromString(matcher.group(2)),
-                Long.parseLong(matcher.group(3)),
-                Long.parseUnsignedLong(matcher.group(4), 16));
+                UUID.fromString(matcher.group(3)),
+                Long.parseLong(matcher.group(4)),
+                Long.parseUnsignedLong(matcher.group(5), 16));
     return Optional.of(
         new CompletedRange(Long.parseLong(matcher.group(1)), stored.offset(), identity));
   }
@@ -70,12 +79,14 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
     return identity == null || identity.topicId().equals(topicId);
   }
 
-  OffsetAndMetadata encodeRange() {
+  OffsetAndMetadata encodeRange(UUID clusterId) {
     return new OffsetAndMetadata(
         endOffset,
         identity == null
             ? Long.toString(startOffset)
             : startOffset
+                + " "
+                + clusterId
                 + " "
                 + identity.topicId()
                 + " "
@@ -118,10 +129,13 @@ record CompletedRange(long startOffset, long endOffset, @Nullable Identity ident
     Identity addedIdentity = requireNonNull(added.identity);
     Identity union = null;
     if (identity != null) {
-      union = addedIdentity.raiseBounds(identity.maxLeaderEpoch(), identity.maxTimestamp());
+      union =
+          addedIdentity.appendRecords(
+              (added.endOffset >= endOffset ? addedIdentity : identity).maxLeaderEpoch(),
+              identity.maxTimestamp());
     } else if (added.endOffset >= endOffset) {
-      // Leader epochs rise with the offset, and timestamps need not.
-      union = addedIdentity.raiseBounds(-1, System.currentTimeMillis());
+      union =
+          addedIdentity.appendRecords(addedIdentity.maxLeaderEpoch(), System.currentTimeMillis());
     }
     return new CompletedRange(
         Math.min(startOffset, added.startOffset), Math.max(endOffset, added.endOffset), union);

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   private final Consumer<K, V> source;
   private final Consumer<?, ?> store;
+  private final UUID clusterId;
   private final Function<String, Optional<UUID>> findTopicId;
 
   /** As they were before the latest fetch. */
@@ -55,9 +56,13 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   private final Map<TopicPartition, Long> readOffsets = new HashMap<>();
 
   CompletedRanges(
-      Consumer<K, V> source, Consumer<?, ?> store, Function<String, Optional<UUID>> findTopicId) {
+      Consumer<K, V> source,
+      Consumer<?, ?> store,
+      UUID clusterId,
+      Function<String, Optional<UUID>> findTopicId) {
     this.source = source;
     this.store = store;
+    this.clusterId = clusterId;
     this.findTopicId = findTopicId;
   }
 
@@ -94,12 +99,13 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         OffsetAndMetadata groupOffset = groupOffsets.get(partition);
         lastStoredOffsets.compute(partition, (key, unused) -> storedOffsets.get(key));
         Stream.of(storedOffsets, groupOffsets)
-            .flatMap(offsets -> CompletedRange.decodeRange(offsets.get(partition)).stream())
+            .flatMap(
+                offsets -> CompletedRange.decodeRange(clusterId, offsets.get(partition)).stream())
             .filter(range -> range.matchesTopic(topicId))
             .max(Comparator.comparingLong(CompletedRange::endOffset))
             .ifPresent(range -> ranges.put(partition, range));
         // A commit that Kafka's consumer retries can reach a new topic of the same name.
-        if (CompletedRange.decodeRange(groupOffset)
+        if (CompletedRange.decodeRange(clusterId, groupOffset)
             .filter(range -> !range.matchesTopic(topicId))
             .isPresent()) {
           rewindPartition(partition);
@@ -143,7 +149,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
                     topicId, requireNonNull(readOffsets.get(partition)), records);
             CompletedRange own = ownRanges.merge(partition, added, CompletedRange::mergeRange);
             OffsetAndMetadata encoded =
-                ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange();
+                ranges.merge(partition, own, CompletedRange::mergeRange).encodeRange(clusterId);
             if (!hasSuccessor(partition, topicId, latestOffsets.get(partition), encoded.offset())) {
               storedOffsets.put(partition, encoded);
             }
@@ -180,7 +186,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
   private boolean hasSuccessor(
       TopicPartition partition, UUID topicId, @Nullable OffsetAndMetadata stored, long endOffset) {
     return !Objects.equals(stored, lastStoredOffsets.get(partition))
-        && CompletedRange.decodeRange(stored)
+        && CompletedRange.decodeRange(clusterId, stored)
             .filter(range -> range.matchesTopic(topicId) && range.endOffset() >= endOffset)
             .isPresent();
   }

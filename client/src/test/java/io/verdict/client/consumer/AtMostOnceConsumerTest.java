@@ -10,6 +10,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ class AtMostOnceConsumerTest {
   private MockConsumer<String, String> source;
   private OutcomeProducer<?, ?> producer = cluster;
   private Optional<UUID> topicId = Optional.of(new UUID(0, 1));
+  private UUID clusterId = new UUID(1, 1);
   private int leaderEpoch = 1;
   private long timestamp = 1;
   private Executor executor = Runnable::run;
@@ -244,23 +246,39 @@ class AtMostOnceConsumerTest {
   @Test
   void reconcilesARecordThatCannotBeDeserialized() {
     AtMostOnceConsumer<String, String> consumer = openConsumer(0);
-    source.setPollException(
-        new RecordDeserializationException(
-            DeserializationExceptionOrigin.VALUE,
-            PARTITION,
-            0,
-            timestamp,
-            TimestampType.CREATE_TIME,
-            null,
-            null,
-            new RecordHeaders(),
-            "Injected",
-            null));
+    failDeserialization(new IOException("Malformed"));
 
     finishPoll(consumer);
 
-    assertThat(calls).containsExactly("INVALID_KEY null");
     assertThat(source.position(PARTITION)).isEqualTo(1);
+    finishPoll(openConsumer(0, "readable in the replay"));
+    assertThat(calls).containsExactly("INVALID_KEY null");
+  }
+
+  @Test
+  void retriesADeserializersNetworkError() {
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
+    failDeserialization(new HttpTimeoutException("Injected"));
+
+    assertThatThrownBy(() -> finishPoll(consumer))
+        .isInstanceOf(RecordDeserializationException.class);
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("process a");
+  }
+
+  @Test
+  void keepsAnOffsetThatWasCopiedFromAnotherCluster() {
+    finishPoll(openConsumer(0, "a"));
+    Map<TopicPartition, OffsetAndMetadata> copied = source.committed(Set.of(PARTITION));
+    clusterId = new UUID(1, 2);
+    topicId = Optional.of(new UUID(0, 2));
+    AtMostOnceConsumer<String, String> consumer = openConsumer(1, "b");
+    source.commitSync(copied);
+
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("process a", "process b");
   }
 
   @Test
@@ -313,6 +331,21 @@ class AtMostOnceConsumerTest {
         .hasMessageContaining(name);
   }
 
+  private void failDeserialization(Exception cause) {
+    source.setPollException(
+        new RecordDeserializationException(
+            DeserializationExceptionOrigin.VALUE,
+            PARTITION,
+            0,
+            timestamp,
+            TimestampType.CREATE_TIME,
+            null,
+            null,
+            new RecordHeaders(),
+            "Injected",
+            cause));
+  }
+
   private void claimKey(String key) {
     cluster.commitTransaction(cluster.beginTransaction(key));
   }
@@ -331,6 +364,7 @@ class AtMostOnceConsumerTest {
             rangeStore,
             producer,
             cluster,
+            clusterId,
             topic -> topicId,
             List.of("orders"),
             new Handler(),

@@ -22,8 +22,8 @@ final class HostAddresses {
     return ordered;
   }
 
-  /** {@code address} is null if the handshake failed. */
-  synchronized void recordHandshake(@Nullable InetAddress address) {
+  /** {@code address} is null if a connection ended before its first message. */
+  synchronized void recordResult(@Nullable InetAddress address) {
     workingAddress = address;
   }
 }

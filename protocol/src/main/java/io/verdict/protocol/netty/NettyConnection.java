@@ -61,7 +61,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private @Nullable Peer peer;
   private @Nullable Initiator initiator;
 
+  /** Null from the first message on, because a starting node completes handshakes too. */
   private @Nullable HostAddresses hostAddresses;
+
   private @Nullable InetAddress connectedAddress;
 
   /** Not null if the peer is a client of this node. */
@@ -311,6 +313,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (value instanceof ControllerMessage.ProtocolError error) {
       abort(CloseReason.LOST, "The remote end refused its input: " + error.detail());
     } else if (value instanceof Message message && TransportRules.isPermitted(getPeer(), message)) {
+      if (hostAddresses != null) {
+        hostAddresses.recordResult(connectedAddress);
+        hostAddresses = null;
+      }
       loop.countReceivedMessage();
       handler.onMessage(this, message);
     } else if (value instanceof Handshake.Acceptance acceptance) {
@@ -373,9 +379,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   private void completeHandshake(Peer remotePeer) {
     cancelHandshakeTimer();
-    if (hostAddresses != null) {
-      hostAddresses.recordHandshake(connectedAddress);
-    }
     peer = remotePeer;
     socket = SocketTransport.findPlainSocket(requireNonNull(channel), this);
     loop.addFlushTask(flushTask);
@@ -438,8 +441,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   /** Closes the socket without writing what is buffered. */
   private void abort(CloseReason reason, String detail) {
-    if (hostAddresses != null && peer == null && !closed) {
-      hostAddresses.recordHandshake(null);
+    if (hostAddresses != null && !closed) {
+      hostAddresses.recordResult(null);
     }
     markClosed(reason, detail);
     if (channel != null && channel.isRegistered()) {

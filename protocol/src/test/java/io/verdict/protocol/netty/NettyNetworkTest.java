@@ -108,6 +108,20 @@ class NettyNetworkTest {
   }
 
   @Test
+  void leavesAnAddressThatClosesBeforeItsFirstMessage() throws Exception {
+    List<InetAddress> addresses = List.of(NetUtil.LOCALHOST4, NetUtil.LOCALHOST6);
+    client.hostLookup = host -> addresses;
+    connectAndSend(0);
+    clientHandler.peers.take();
+
+    server.close();
+    clientHandler.closeReasons.take();
+
+    assertThat(client.getHostAddresses(address).orderAddresses(addresses))
+        .startsWith(NetUtil.LOCALHOST6);
+  }
+
+  @Test
   void rotatesAddressesUntilOneWorks() throws Exception {
     InetAddress silent = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
     InetAddress working = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
@@ -115,7 +129,7 @@ class NettyNetworkTest {
 
     assertThat(host.orderAddresses(List.of(silent, working))).startsWith(silent);
     assertThat(host.orderAddresses(List.of(silent, working))).startsWith(working);
-    host.recordHandshake(working);
+    host.recordResult(working);
     assertThat(host.orderAddresses(List.of(silent, working))).startsWith(working);
   }
 
