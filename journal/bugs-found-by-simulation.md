@@ -191,12 +191,12 @@ Seeds that begin with 40 replay at e111bc6. Those with 41 ran on f6a6a6c before 
 | 40043274 | a consumer waited for 32 s | It asked only an isolated broker, whose outdated metadata omitted demoted brokers. Such a node now lists all | fixed, `KafkaRedirectionTest` |
 | 40045705 | replicas not restored in 25 s | The check's: it required equal applied indexes while a compaction kept appending | corrected |
 | 40092525 | a group had no offset | The workload's: an `OffsetFetch` for all partitions omits a first offset that is pending | corrected |
-| 40041231, 40063019, probably 40099965 | a stock producer did not commit in 20 s | `HandoverPolicy`'s cooldown leaves a slow controller its shards, and an open outlasts the client's request timeout of 1 to 2 s | open |
-| 40064447, 40067781 | the same | A broker that became slow 2 to 3 s after a peer's demotion kept its leaderships | open |
-| 41002950, 41024036 | the same | not examined | open |
-| 41022875 | `OUT_OF_ORDER_SEQUENCE_NUMBER` for a valid batch | The leader of term 6 did not know of term 7, which had stored the previous batch. `PartitionLeader` should call `confirmLeadership` before it refuses a gap | open |
-| 41025399 | resolutions took over 10 s | Over 4,000 simultaneous calls met one shard with `maxPendingRequests=128`, and were answered at about 500 per second | open |
-| 41022274 | the same | not examined | open |
+| 40041231, 40063019, probably 40099965 | a stock producer did not commit in 20 s | `HandoverPolicy`'s cooldown leaves a slow controller its shards, and an open outlasts the client's request timeout of 1 to 2 s | [fixed without load](bug-slow-successor.md) |
+| 40064447, 40067781 | the same | A broker that became slow 2 to 3 s after a peer's demotion kept its leaderships | [fixed without load](bug-slow-successor.md) |
+| 41002950, 41024036 | the same | not examined | [fixed without load](bug-slow-successor.md) |
+| 41022875 | `OUT_OF_ORDER_SEQUENCE_NUMBER` for a valid batch | The leader of term 6 did not know of term 7, which had stored the previous batch. `PartitionLeader` should call `confirmLeadership` before it refuses a gap | [fixed](bug-deposed-leader-refuses-valid-batch.md) |
+| 41025399 | resolutions took over 10 s | Over 4,000 simultaneous calls met one shard with `maxPendingRequests=128`, and were answered at about 500 per second | [fixed](bug-resolution-burst.md) |
+| 41022274 | the same | not examined | [fixed](bug-resolution-burst.md) |
 
 The cooldowns keep overload from moving leaderships in a circle. Applying them only under load should fix the first two open rows, but needs load tests too.
 

@@ -104,5 +104,5 @@ which replayed the backlog. Its timeout and grace period now double whenever the
 The cooldown after a slow leader had the opposite fault: in seeds 9176224 and 10131659 the successor became slow by itself, and kept its groups for a minute.
 The first successor may now be demoted too, if its round trip exceeds 175 ms.
 
-**Open:** a controller gets its shard back after 30 healthy seconds, however often it has relapsed. One machine whose round trip rose to 510 ms whenever
+**[Fixed later](bug-slow-successor.md#a-relapsing-controller):** a controller gets its shard back after 30 healthy seconds, however often it has relapsed. One machine whose round trip rose to 510 ms whenever
 it led caused three elections in a minute of `storm`, and a p99 of 1,058 ms. Brokers double that delay with each relapse, and controllers should too.

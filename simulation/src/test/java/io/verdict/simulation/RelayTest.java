@@ -116,6 +116,8 @@ class RelayTest {
 
   @Test
   void theProducerLearnsOfADemotionWithoutItsText() {
+    // The controllers do not judge a broker in the 2 s after its registration.
+    scenario.runFor(ofSeconds(2));
     SimulatedNode relay = findRelay();
     relay.getProcess().pauseFor(ofSeconds(10));
     scenario.runFor(ofMillis(600));

@@ -1,0 +1,59 @@
+# Elections on controllers that lack CPU collapsed the cluster (partly open)
+
+**Found by** the benchmarks of 0.2.0 ([account](alternating-runs.md#after-the-resend-budget-elections-overload-the-stand-in)): the backlog of
+`workloads/elections` never drained on a saturated machine. With [200 brokers](large-clusters.md), transactions stayed undecided beyond their timeout.
+
+## Cause
+
+The simulator's loops took no time, so it could not show this. With a cost per received message (`SimulatedProcess.setMessageCost`) it does. One shard got 500 checkouts/s
+of three votes each, at 350 µs per message, under jitter and disk stalls. From the first forced election on it never committed again, also 18 s after the last one.
+
+| Messages to the controllers in 3 s | Votes | Inquiries |
+|---|---|---|
+| Before the election | 4,477 | few |
+| Just after it | 7,988 | 3,227 |
+| 39 s after it | 1,141 | 29,199 |
+
+The earlier inference, repeated votes, is only the **trigger**: the successor reads them in one iteration, misses its heartbeats and is replaced.
+**Inquiries sustain** the collapse. Each partition asks for the abort of each expired transaction once per second, without any limit. Once those requests exceed
+the shard's capacity, it keeps no quorum and aborts nothing, so they never end. That needs no election and no load: 2,000 transactions of killed producers suffice in the simulator.
+It would explain the undecided transactions of the 200 brokers; that run was not repeated.
+
+## Fix
+
+A broker's loop sends votes and inquiries within a window per controller connection (`ShardSender`, `CongestionWindow`). The rest waits on the broker, where a repetition replaces
+its queued copy, and obsolete messages are dropped. The controller's loop answers a probe after each half window, and reports iterations of over 100 ms (`BacklogReporter`), which halve it.
+While a shard has a backlog, a transaction that has voted gets no speculative inquiry.
+
+What failed on the way:
+
+- **Multiplicative growth after a congestion.** An overloaded simulated shard committed 3,936 checkouts in 36 s, and with additive growth and fewer speculative inquiries 7,259 in 27 s.
+- **A threshold of 200 or 300 ms** left 674 and 2,024 `UNKNOWN` in a simulated run that has none with 100 ms.
+- **Elapsed time alone as the signal** passed every simulated test, and made real processes worse: 44,387 `UNKNOWN` against 2,906 without the fix.
+  Loops that waited for a processor were always late, so the windows stayed at their minimum. An iteration now also needs 20 ms of CPU time to count.
+- A window that decisions advance was not built: a shard does not answer an inquiry about an open transaction.
+
+Real processes: 5 controllers, 3 brokers and `workloads/elections` at 10,000/s, with the controllers confined by `taskset` to cores with busy loops, on a machine with much other load.
+The two clusters of a pair ran at once on the same cores. One pair each, timed by `bench`; every history check passed.
+
+| Cores of both clusters' controllers | | `UNKNOWN` | Longest call | `NO_QUORUM` refusals | Failed checkouts | Commits/s |
+|---|---|---|---|---|---|---|
+| 4 | before | 0 | 1.7 s | 11,162 | 1 | 10,421 |
+| 4 | after | 0 | 2.3 s | 0 | 961 | 10,378 |
+| 2 | before | 1,409 | 9.3 s | 837,695 | 110,445 | 3,825 |
+| 2 | after | 0 | 6.3 s | 1,235,161 | 102,275 | 4,395 |
+
+These small clusters recovered without the fix too, once the busy loops ended. Only the simulator showed the permanent collapse.
+
+**Cost:** two messages of wire version 3, a probe per half window, and a few round trips when a burst exceeds a window. While a shard has a backlog, an outcome whose push was lost can take 10 s instead of 5 s.
+An older controller gets no window. The effect on the peak rate was not measured.
+
+**Tests:** `ControllerOverloadTest`. Its tests of elections and of expired transactions time out without the fix.
+
+## Open
+
+- A producer always admits 64 calls, and more until it notices a queue. If the shards cannot finish those between elections, some end as `UNKNOWN`
+  (`commitsEveryAdmittedCallOfManyProducersDuringElections`, expected to fail). Evidence reads, producers' abort requests and stock producers' requests have no window.
+- Severely starved real controllers still cause `NO_QUORUM` refusals, presumably because they confirm no quorum for 2.4 s. That was not examined, and no deterministic test shows it.
+- The stand-in at 40,000/s, and a cold start into that load, were not repeated:
+  `scripts/summarize-benchmark stand-in workloads/elections --set 'rate=0s:200,15s:1500,80s:40000' --set warmup=100s --set duration=90s`, with all cores and under `taskset -c 0-26`.

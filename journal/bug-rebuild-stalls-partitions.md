@@ -1,0 +1,8 @@
+# Partitions cannot commit while a wiped broker is rebuilt and another voter lags (open)
+
+**Found by** [the independent check](independent-check.md), finding 8. After its partial fix, 567 partitions had no serving leader for up to 37 s on saturated brokers, although two voters ran.
+Commit calls are answered in time, but an open transaction can hold back its readers beyond its timeout + 15 s.
+
+**Cause.** The wiped broker may not vote, so a commit needs the lagging voter, which must first copy what it lacks. That part is inherent. The controllers also appoint the wiped broker in turn, which costs further time.
+
+**Not fixed,** and nothing further was tried. There is no deterministic test yet: the delay depends on the copy rate of saturated brokers, which the simulator does not model.
