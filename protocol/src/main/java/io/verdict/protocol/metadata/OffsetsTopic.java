@@ -1,5 +1,8 @@
 package io.verdict.protocol.metadata;
 
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
 /** The internal topic that holds consumer groups and their committed offsets. */
 public final class OffsetsTopic {
   public static final String NAME = "__consumer_offsets";
@@ -16,5 +19,14 @@ public final class OffsetsTopic {
     return topic == null
         ? NO_PARTITION
         : topic.groupIds()[Math.floorMod(consumerGroupId.hashCode(), topic.groupIds().length)];
+  }
+
+  /**
+   * Returns whether a record's key belongs to a group's membership. Types 0 and 1 are offsets, and
+   * the highest is a coordinator's session checkpoint.
+   */
+  public static boolean isMembershipKey(@Nullable ByteBuffer key) {
+    int type = key == null || key.remaining() < Short.BYTES ? 0 : key.getShort(key.position());
+    return type > 1 && type < Short.MAX_VALUE;
   }
 }

@@ -1,5 +1,6 @@
 package io.verdict.server.broker;
 
+import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.transaction.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -88,7 +89,10 @@ final class UnstableWrites {
 
   private void dropSupersededWrites(QueuedWrite committed) {
     // A tombstone also cancels pending transactional offsets, so its write must be replayed.
-    if (RecordBatches.findRecord(committed.entry.getBatch(), record -> !record.hasValue())
+    // So must a membership record, because Kafka validates it against those of other keys.
+    if (RecordBatches.findRecord(
+            committed.entry.getBatch(),
+            record -> !record.hasValue() || OffsetsTopic.isMembershipKey(record.getKey()))
         != null) {
       return;
     }

@@ -13,6 +13,7 @@ import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
 import io.verdict.server.kafka.common.MemoryBudget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,59 @@ class GroupLimitsTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(301);
     fixture.failOverCoordinator();
     assertThat(fixture.waitForStableOffset()).isEqualTo(301);
+  }
+
+  @Test
+  void loadsAStaticMembersRestartBehindAnOpenTransaction() {
+    fixture.awaitResult(fixture.admin.createTopicAsync("shared", 6, Map.of()));
+    fixture.commitOffset(1);
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    List<ConsumerGroupHeartbeatRequestData> members = new ArrayList<>();
+    joinStaticMember(members, "a", "a-1");
+    KafkaTransaction open = fixture.openKafkaProducer("open", 900_000);
+    assertThat(fixture.sendOffset(open, Member.NONE, 2)).isEqualTo(Errors.NONE);
+    joinStaticMember(members, "b", "b-1");
+    sendHeartbeat(members.remove(1).setMemberEpoch(-2));
+    joinStaticMember(members, "b", "b-2");
+    joinStaticMember(members, "c", "c-1");
+
+    fixture.failOverCoordinator();
+
+    members.forEach(this::sendHeartbeat);
+  }
+
+  private void joinStaticMember(
+      List<ConsumerGroupHeartbeatRequestData> members, String instanceId, String memberId) {
+    members.add(
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(memberId)
+            .setInstanceId(instanceId)
+            .setRebalanceTimeoutMs(60_000)
+            .setSubscribedTopicNames(List.of("shared"))
+            .setTopicPartitions(List.of()));
+    for (int round = 0; round < 5; round++) {
+      members.forEach(this::sendHeartbeat);
+      fixture.simulator.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Updates {@code member}, so that its next heartbeat acknowledges the response. */
+  private void sendHeartbeat(ConsumerGroupHeartbeatRequestData member) {
+    ConsumerGroupHeartbeatResponseData response =
+        fixture.callCoordinator(member, 1, ConsumerGroupHeartbeatResponseData::errorCode);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    member.setMemberEpoch(response.memberEpoch());
+    if (response.assignment() != null) {
+      member.setTopicPartitions(
+          response.assignment().topicPartitions().stream()
+              .map(
+                  topic ->
+                      new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                          .setTopicId(topic.topicId())
+                          .setPartitions(topic.partitions()))
+              .toList());
+    }
   }
 
   /** A measured offset takes about 450 bytes of heap, and three brokers have all 16 partitions. */
