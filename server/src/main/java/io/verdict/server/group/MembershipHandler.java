@@ -213,7 +213,12 @@ final class MembershipHandler {
                           Stream.of(
                               Objects.requireNonNullElse(data.instanceId(), data.memberId())));
                     }
-                    return groups.consumerGroupHeartbeat(client, data);
+                    return coordinator
+                        .getOwnership()
+                        .executeHeartbeat(
+                            data,
+                            request.getConnection().isJavaClient(),
+                            () -> groups.consumerGroupHeartbeat(client, data));
                   },
                   result));
     }

@@ -66,6 +66,7 @@ final class PartitionCoordinator {
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
+  private final PartitionOwnership ownership = new PartitionOwnership();
   private final OffsetRetention retention;
   private final CoordinatorTimers timers;
   private final PatternResolver resolver;
@@ -139,6 +140,7 @@ final class PartitionCoordinator {
         sessions);
     groups.onLoaded(topics);
     sessions.finishLoading();
+    ownership.finishLoading();
     isLoaded = true;
     deleteOffsets(List.copyOf(deletedTopics));
   }
@@ -156,6 +158,10 @@ final class PartitionCoordinator {
 
   ProducerConnections getProducerConnections() {
     return producerConnections;
+  }
+
+  PartitionOwnership getOwnership() {
+    return ownership;
   }
 
   SubscriptionPatterns getPatterns() {
@@ -316,7 +322,9 @@ final class PartitionCoordinator {
 
   /** Reports a partition with a pending offset as UNSTABLE_OFFSET_COMMIT, which is retriable. */
   private OffsetFetchResponseGroup readStableOffsets(OffsetFetchRequestGroup request) {
-    return groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
+    OffsetFetchResponseGroup response = groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
+    ownership.trackFetch(request, response);
+    return response;
   }
 
   /** The state machine ignores pending offsets when it reads from a snapshot. */
@@ -466,6 +474,7 @@ final class PartitionCoordinator {
   /** Returns what the state machine must replay for {@code record}. */
   private CoordinatorRecord trackRecord(CoordinatorRecord record) {
     retention.trackRecord(record);
+    ownership.trackRecord(record);
     return patterns.trackRecord(record);
   }
 

@@ -242,7 +242,9 @@ final class TransactionalOffsetHandler {
                 client.principalName(),
                 groups -> {
                   precondition.accept(coordinator);
-                  return groups.commitTransactionalOffset(client, data);
+                  var commit = groups.commitTransactionalOffset(client, data);
+                  coordinator.getOwnership().validateCommit(transactionId, data);
+                  return commit;
                 },
                 result));
   }

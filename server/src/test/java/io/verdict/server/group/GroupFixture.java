@@ -83,6 +83,7 @@ final class GroupFixture {
   final Simulator simulator = new Simulator(1);
   final VerdictAdmin admin;
   final EventLoop clientLoop;
+  String clientSoftwareName = "";
   private final SimulatedProcess[] processes = new SimulatedProcess[NODE_COUNT];
   private final SimulatedDisk[] disks = new SimulatedDisk[NODE_COUNT];
   private final Node[] nodes = new Node[NODE_COUNT];
@@ -256,10 +257,14 @@ final class GroupFixture {
     return result;
   }
 
-  private static ByteBuffer encodeApiVersions() {
-    RequestHeader header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, "test", 0);
-    return RequestUtils.serialize(
-        header.data(), header.headerVersion(), new ApiVersionsRequestData(), (short) 0);
+  private ByteBuffer encodeApiVersions() {
+    short version = (short) (clientSoftwareName.isEmpty() ? 0 : 3);
+    RequestHeader header = new RequestHeader(ApiKeys.API_VERSIONS, version, "test", 0);
+    var request =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(clientSoftwareName)
+            .setClientSoftwareVersion("4.4.0");
+    return RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // A wrong response type fails the test.

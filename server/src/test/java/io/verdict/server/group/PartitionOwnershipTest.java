@@ -1,0 +1,153 @@
+package io.verdict.server.group;
+
+import static io.verdict.server.group.GroupFixture.GROUP;
+import static io.verdict.server.group.GroupFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.server.group.GroupFixture.KafkaTransaction;
+import io.verdict.server.group.GroupFixture.Member;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionOwnershipTest {
+  private final GroupFixture fixture = new GroupFixture();
+  private KafkaTransaction transaction = fixture.openKafkaProducer("id", 600_000);
+
+  @Test
+  void refusesOffsetOfUnownedPartition() {
+    Member owner = joinGroup("owner");
+    Member other = joinGroup("other");
+
+    assertThat(commitOffset(other, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(owner, 10)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(other, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsRepeatedRewoundAnonymousAndRevokingCommits() {
+    Member owner = joinGroup("owner");
+    for (long offset : new long[] {10, 10, 5}) {
+      assertThat(commitOffset(owner, offset)).isEqualTo(Errors.NONE);
+    }
+    assertThat(commitOffset(Member.NONE, 6)).isEqualTo(Errors.NONE);
+
+    var revocation = sendHeartbeat(createHeartbeat(owner).setSubscribedTopicNames(List.of()));
+
+    assertThat(revocation.assignment().topicPartitions()).isEmpty();
+    assertThat(commitOffset(owner, 7)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOneTransactionOfFencedMemberWithoutFetch(boolean failOver) {
+    Member member = rejoinAfterSessionTimeout();
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
+
+    assertThat(fixture.sendOffset(transaction, member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesFencedMemberThatCommitsFetchedPosition() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+
+    assertThat(commitOffset(member, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsFencedMemberThatResumesFromFetchedOffset() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(member, 5)).isEqualTo(Errors.NONE);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+    assertThat(commitOffset(member, 30)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesDepartedMemberOnlyAfterFetchBeforeAssignment(boolean fetchesEarly) {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+    Member owner = joinGroup("owner");
+    Member slow = joinGroup("slow");
+    if (fetchesEarly) {
+      fetchOffset(slow);
+    }
+    assertThat(commitOffset(owner, 10)).isEqualTo(Errors.NONE);
+    sendHeartbeat(createHeartbeat(owner).setMemberEpoch(-1));
+    slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
+
+    assertThat(commitOffset(slow, 10))
+        .isEqualTo(fetchesEarly ? Errors.ILLEGAL_GENERATION : Errors.NONE);
+  }
+
+  private Member rejoinAfterSessionTimeout() {
+    Member expired = joinGroup("paused");
+    fixture.simulator.runFor(Duration.ofSeconds(50));
+    fixture.commitOffset(10);
+    assertThat(sendHeartbeat(createHeartbeat(expired)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    return joinGroup("paused");
+  }
+
+  private Member joinGroup(String memberId) {
+    var response =
+        sendHeartbeat(
+            createHeartbeat(new Member(memberId, 0))
+                .setRebalanceTimeoutMs(60_000)
+                .setSubscribedTopicNames(List.of(TOPIC))
+                .setTopicPartitions(List.of()));
+    assertThat(response.errorCode()).isZero();
+    return new Member(memberId, response.memberEpoch());
+  }
+
+  private static ConsumerGroupHeartbeatRequestData createHeartbeat(Member member) {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(member.memberId())
+        .setMemberEpoch(member.generationId());
+  }
+
+  private ConsumerGroupHeartbeatResponseData sendHeartbeat(
+      ConsumerGroupHeartbeatRequestData request) {
+    return fixture.callCoordinator(request, 1, ConsumerGroupHeartbeatResponseData::errorCode);
+  }
+
+  private void fetchOffset(Member member) {
+    var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0));
+    var group =
+        new OffsetFetchRequestGroup()
+            .setGroupId(GROUP)
+            .setMemberId(member.memberId())
+            .setMemberEpoch(member.generationId())
+            .setTopics(List.of(topic));
+    fixture.<OffsetFetchResponseData>callCoordinator(
+        new OffsetFetchRequestData().setRequireStable(true).setGroups(List.of(group)),
+        9,
+        response -> response.groups().get(0).errorCode());
+  }
+
+  /** Ends the current transaction, with an abort if {@code offset} is refused. */
+  private Errors commitOffset(Member member, long offset) {
+    Errors error = fixture.sendOffset(transaction, member, offset);
+    transaction = fixture.endTransaction(transaction, error == Errors.NONE);
+    return error;
+  }
+}
