@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.verdict.client.Committed;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.testkit.simulator.SimulatedProcess;
@@ -51,6 +52,38 @@ class ConflictingHistoryTest {
     assertCommitted("restored");
 
     lateNode.eraseDisk();
+    startNodes(cluster.nodes);
+    assertThat(lateNode.isServing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void controllerThatIsDownSinceTheBackupLeadsNothing(boolean wasRestored, boolean hasEmptyPeer)
+      throws IOException {
+    if (wasRestored) {
+      backup.replaceDisks(cluster.nodes);
+      startNodes(cluster.nodes);
+    }
+    SimulatedNode lateNode = cluster.controllers.get(0);
+    backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes(listOtherNodes(lateNode));
+    commitKey("lost");
+    backup.replaceDisks(listOtherNodes(lateNode));
+    if (hasEmptyPeer) {
+      // Its answer completes the late node's startup check.
+      cluster.controllers.get(2).eraseDisk();
+    }
+    startNodes(List.of(lateNode, cluster.controllers.get(2)));
+    startNodes(cluster.nodes);
+
+    if (hasEmptyPeer) {
+      assertThat(cluster.findLeader(GroupIds.METADATA)).isNull();
+    } else {
+      assertThat(lateNode.isServing()).isFalse();
+      commitKey("restored");
+    }
+
+    backup.replaceDisks(List.of(lateNode));
     startNodes(cluster.nodes);
     assertThat(lateNode.isServing()).isTrue();
   }

@@ -48,6 +48,13 @@ public sealed interface LossMessage extends Message {
   record RetireDirectories(Map<Long, Long> incarnationIdsByDirectoryId)
       implements LossMessage, NodeOnly {}
 
+  /**
+   * A restored node's first message to a node that it last witnessed before the backup, in the run
+   * {@code incarnationId}.
+   */
+  @Tag(9)
+  record RestoreNotice(long incarnationId) implements LossMessage, NodeOnly {}
+
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}
 

@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.LossMessage.RestoreNotice;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
 import io.verdict.protocol.message.NodeMessage.Founding;
@@ -54,6 +55,7 @@ public final class StartupCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StartupCheck.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final String OTHER_RESTORE_ERROR = "it is not from the same restore";
 
   private final EventLoop loop;
   private final NodeTiming timing;
@@ -127,6 +129,9 @@ public final class StartupCheck {
 
       @Override
       public void onMessage(Connection connection, Message message) {
+        if (message instanceof RestoreNotice) {
+          return; // A challenge follows, and the answer to this node's query repeats the notice.
+        }
         NodeIdentity sender = connection.getPeer().node();
         // Queries are addressed to loop 0, which runs the check.
         if (loopIndex == 0 && message instanceof PositionChallenge challenge && sender != null) {
@@ -314,8 +319,14 @@ public final class StartupCheck {
 
     @Override
     public void onMessage(Connection source, Message message) {
-
       NodeIdentity node = source.getPeer().node();
+      if (node != null
+          && message instanceof RestoreNotice notice
+          && Witness.hasMissedRestore(directory, controllers, node, notice)) {
+        lastError = OTHER_RESTORE_ERROR;
+        Witness.refuseOtherHistory(source);
+        return;
+      }
       if (complete || node == null || !(message instanceof StartupAnswer answer)) {
         return;
       }
@@ -329,7 +340,7 @@ public final class StartupCheck {
           conflictingControllerIds.add(witnessId);
         }
         if (conflictingControllerIds.size() <= controllers.size() / 2) {
-          lastError = "it is not from the same restore";
+          lastError = OTHER_RESTORE_ERROR;
           return;
         }
         LOG.error(

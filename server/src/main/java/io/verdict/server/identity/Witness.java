@@ -2,6 +2,7 @@ package io.verdict.server.identity;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.ControllerMessage.ProtocolError;
+import io.verdict.protocol.message.LossMessage.RestoreNotice;
 import io.verdict.protocol.message.LossMessage.RetireDirectories;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
@@ -11,6 +12,7 @@ import io.verdict.protocol.message.NodeMessage.PositionReport;
 import io.verdict.protocol.message.NodeMessage.StartupAnswer;
 import io.verdict.protocol.message.NodeMessage.StartupQuery;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
@@ -77,6 +79,15 @@ public final class Witness implements PositionWitness {
         RetireDirectories.class,
         (connection, message) ->
             message.incarnationIdsByDirectoryId().forEach(store::retireDirectory));
+    dispatcher.register(
+        RestoreNotice.class,
+        (connection, notice) -> {
+          List<Controller> controllers =
+              Objects.requireNonNull(context.cluster().getDescription()).controllers();
+          if (hasMissedRestore(directory, controllers, getNode(connection), notice)) {
+            refuseOtherHistory(connection);
+          }
+        });
     dispatcher.addOpenListener(this::addConnection);
     dispatcher.addCloseListener(
         (connection, reason) -> {
@@ -98,8 +109,37 @@ public final class Witness implements PositionWitness {
   }
 
   static void answerQuery(Connection connection, DataDirectory directory, WitnessStore store) {
+    sendRestoreNotice(connection, directory, store);
     connection.send(
         new StartupAnswer(directory.getFounding(), store.getEvidence(getNode(connection))));
+  }
+
+  private static void sendRestoreNotice(
+      Connection connection, DataDirectory directory, WitnessStore store) {
+    Evidence evidence = store.getEvidence(getNode(connection));
+    if (directory.getRestoreMarker() != null
+        && evidence != null
+        && directory.isBackupRun(evidence.incarnationId())
+        && connection.supportsVersion(Versions.V3)) {
+      connection.send(new RestoreNotice(evidence.incarnationId()));
+    }
+  }
+
+  /**
+   * Returns whether this is a controller that was not restored together with the controller {@code
+   * sender}. If it has been down since the backup, no evidence conflicts, but as a leader it would
+   * not declare the loss.
+   */
+  static boolean hasMissedRestore(
+      DataDirectory directory,
+      List<Controller> controllers,
+      NodeIdentity sender,
+      RestoreNotice notice) {
+    return !directory.isBackupRun(notice.incarnationId())
+        && controllers.stream()
+            .map(Controller::nodeId)
+            .toList()
+            .containsAll(List.of(sender.nodeId(), directory.getNodeIdentity().nodeId()));
   }
 
   /** Closes the connection of a node that a restore separates from this one. */
@@ -147,6 +187,7 @@ public final class Witness implements PositionWitness {
     NodeIdentity node = connection.getPeer().node();
     if (node != null) {
       reportedPositions.put(connection, -1L);
+      sendRestoreNotice(connection, directory, store);
       // The challenge precedes any request or response that a rolled-back peer could act on.
       Evidence evidence = store.getEvidence(node);
       if (evidence != null && evidence.incarnationId() != node.incarnationId()) {

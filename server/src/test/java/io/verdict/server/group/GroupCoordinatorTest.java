@@ -5,11 +5,14 @@ import static io.verdict.server.group.GroupFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.client.ToolRequests;
+import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.server.group.GroupFixture.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -147,6 +150,23 @@ class GroupCoordinatorTest {
     fixture.simulator.runFor(Duration.ofSeconds(5));
 
     assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void rewindsOnlyOffsetsThatPrecedeTheRecreationOfTheirPartition() {
+    fixture.commitOffset(9);
+    int groupId =
+        Objects.requireNonNull(
+                fixture.awaitResult(new ToolRequests(fixture.admin).copyMetadata()).getTopic(TOPIC))
+            .groupIds()[0];
+    fixture.awaitResult(
+        fixture.admin.performOperationAsync(new RecreatePartitions(List.of(groupId))));
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(fixture.waitForStableOffset()).isZero();
+    fixture.commitOffset(4);
+    fixture.failOverCoordinator();
+    assertThat(fixture.waitForStableOffset()).isEqualTo(4);
   }
 
   @Test
