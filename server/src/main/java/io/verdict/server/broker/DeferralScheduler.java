@@ -34,10 +34,6 @@ final class DeferralScheduler {
   private static final int MAX_BLOCKERS_PER_CLUSTER = 16_384;
 
   private static final int MIN_BLOCKERS_PER_LOOP = 64;
-
-  /** What a node copies while it refuses writes. A full disk takes that from its reserve. */
-  private static final long MAX_FORCED_COPY_BYTES = 2 * Deferral.MAX_BYTES;
-
   private static final int POLLS_PER_DELAY = 4;
   private static final long MIN_POLL_INTERVAL_NANOS = 1_000_000;
   private static final long MAX_POLL_INTERVAL_NANOS = 25_000_000;
@@ -55,9 +51,6 @@ final class DeferralScheduler {
   private double availableCount = MAX_BURST_COUNT;
   private int blockerCount;
   private long heldBytes;
-
-  /** The bytes copied into partitions that refuse writes, since this loop last stored a write. */
-  private long forcedCopyBytes;
 
   /** Moves a fixed ratio towards each sample, so that outliers weigh no more than other samples. */
   private static final class MedianEstimate {
@@ -94,16 +87,7 @@ final class DeferralScheduler {
 
   void recordWrite(long replicationNanos) {
     replicationTime.addSample(replicationNanos);
-    forcedCopyBytes = 0;
     availableCount = Math.min(availableCount + DEFERRALS_PER_WRITE, MAX_BURST_COUNT);
-  }
-
-  boolean mayForceCopy() {
-    return forcedCopyBytes < MAX_FORCED_COPY_BYTES / loopCount;
-  }
-
-  void recordForcedCopy(int sizeBytes) {
-    forcedCopyBytes += sizeBytes;
   }
 
   void recordEvent(DeferralEvent event) {

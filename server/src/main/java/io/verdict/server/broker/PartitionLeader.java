@@ -146,14 +146,11 @@ final class PartitionLeader {
 
   /** Copies complete earlier work, but must leave a full disk the space for its checkpoints. */
   boolean mayAppendCopy() {
-    return replica.getAppendError() == ErrorCode.NONE || context.deferrals().mayForceCopy();
+    return replica.hasReserveFor(/* backlogBytes= */ 1);
   }
 
   /** Gives a deferred batch the next offsets. */
   void appendCopy(WriteEntry original) {
-    if (replica.getAppendError() != ErrorCode.NONE) {
-      context.deferrals().recordForcedCopy(original.getBatchSize());
-    }
     Tracer.recordPosition(original.getTransactionId(), getGroupId(), nextOffset);
     lastWriteIndex = replica.appendEntry(original.encodeCopy(nextOffset, leaderEpoch));
     nextOffset += original.getRecordCount();

@@ -13,6 +13,9 @@ final class Follower implements Role {
   private static final long APPLY_INTERVAL_NANOS = 2 * RaftHost.POLL_INTERVAL_NANOS;
   private static final int APPLY_BATCH_BYTES = 32 << 10;
 
+  /** Enough for a new leader's first entry or for markers, without which readers would wait. */
+  private static final int MAX_UNCHECKED_APPEND_BYTES = 16 << 10;
+
   private final RaftHost host;
   private final RaftReplica replica;
   private final ReplicaLog log;
@@ -94,7 +97,13 @@ final class Follower implements Role {
       return append.usesReserve();
     }
     long backlogCount = Math.max(0, append.commitIndex() - append.previousIndex() - entryCount);
-    long backlogBytes = backlogCount * ReplicaLog.getSizeBytes(append.entries()) / entryCount;
+    int appendBytes = ReplicaLog.getSizeBytes(append.entries());
+    if (backlogCount == 0
+        && (appendBytes <= MAX_UNCHECKED_APPEND_BYTES
+            || !GroupIds.isPartition(replica.getGroupId()))) {
+      return append.usesReserve();
+    }
+    long backlogBytes = appendBytes + backlogCount * appendBytes / entryCount;
     return append.usesReserve() && host.getStore().hasReserveFor(backlogBytes);
   }
 

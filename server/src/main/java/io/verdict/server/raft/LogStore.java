@@ -42,6 +42,9 @@ public interface LogStore {
   /** Returns whether free space is below the reserve, so that new data must be refused. */
   boolean isDiskFull();
 
-  /** Returns whether a full disk may spend its reserve on a catch-up of {@code backlogBytes}. */
+  /**
+   * Returns whether the reserve admits the next append of a backlog of {@code backlogBytes}, after
+   * all entries that the node has accepted.
+   */
   boolean hasReserveFor(long backlogBytes);
 }

@@ -445,6 +445,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
+  public boolean hasReserveFor(long backlogBytes) {
+    return host.getStore().hasReserveFor(backlogBytes);
+  }
+
+  @Override
   public long appendEntry(byte[] payload) {
     host.scheduleFlush(this);
     return appendEntryLazily(payload);

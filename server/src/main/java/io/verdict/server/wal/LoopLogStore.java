@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's logs. It hands their changes to the WAL writer at most once per iteration. */
 final class LoopLogStore implements LogStore {
-  private record PendingSync(long syncNumber, long endPosition, long startNanos) {}
+  private record PendingSync(long syncNumber, long endPosition, long sizeBytes, long startNanos) {}
 
   private final NodeStorage storage;
   private final EventLoop loop;
@@ -134,12 +134,18 @@ final class LoopLogStore implements LogStore {
 
   @Override
   public boolean hasReserveFor(long backlogBytes) {
-    return storage.hasReserveFor(backlogBytes);
+    return getSpaceBudget().hasReserveFor(backlogBytes);
+  }
+
+  SpaceBudget getSpaceBudget() {
+    return storage.getSpaceBudget();
   }
 
   void addRecord(WalRecord walRecord) {
     batch.add(walRecord);
-    batchBytes += walRecord.getSize();
+    long sizeBytes = walRecord.getSize();
+    batchBytes += sizeBytes;
+    getSpaceBudget().addPendingBytes(sizeBytes);
     if (batchBytes >= config.chunkBytes()) {
       requestSync();
     }
@@ -177,7 +183,8 @@ final class LoopLogStore implements LogStore {
   private void endIteration() {
     syncRequested = false;
     long endPosition = walWriter.queueBatch(batch, batchBytes, walListener);
-    pendingSyncs.add(new PendingSync(nextSyncNumber++, endPosition, loop.getActiveNanos()));
+    pendingSyncs.add(
+        new PendingSync(nextSyncNumber++, endPosition, batchBytes, loop.getActiveNanos()));
     batch = new ArrayList<>(batch.size());
     batchBytes = 0;
     if (capture != null) {
@@ -189,7 +196,9 @@ final class LoopLogStore implements LogStore {
     storage.advanceSyncedWalPosition(position);
     long syncNumber = 0;
     while (!pendingSyncs.isEmpty() && pendingSyncs.element().endPosition() <= position) {
-      syncNumber = pendingSyncs.remove().syncNumber();
+      PendingSync completed = pendingSyncs.remove();
+      syncNumber = completed.syncNumber();
+      getSpaceBudget().completePendingBytes(completed.sizeBytes());
     }
     if (capture != null && capture.tryComplete(position)) {
       capture = null;

@@ -40,6 +40,7 @@ public final class NodeStorage implements AutoCloseable {
   private final WalWriter walWriter;
   private final SegmentStore segmentStore;
   private final Checkpointer checkpointer;
+  private final SpaceBudget spaceBudget;
   private volatile long usableBytes;
   private volatile boolean diskFull;
   private volatile boolean closed;
@@ -124,6 +125,7 @@ public final class NodeStorage implements AutoCloseable {
       throws IOException {
     this.disk = disk;
     this.config = config;
+    this.spaceBudget = new SpaceBudget(config.reserveBytes());
     this.recoveredWalPosition = state.position();
     this.syncedWalPosition = new AtomicLong(state.position());
     this.firstLoop = loops.get(0);
@@ -250,12 +252,8 @@ public final class NodeStorage implements AutoCloseable {
     return diskFull;
   }
 
-  /**
-   * All groups share the WAL, so the last quarter of the reserve is kept for checkpoints. It admits
-   * only a backlog that leaves half of the free space when it is in both the WAL and a segment.
-   */
-  boolean hasReserveFor(long backlogBytes) {
-    return usableBytes >= config.reserveBytes() / 4 || backlogBytes <= usableBytes / 4;
+  SpaceBudget getSpaceBudget() {
+    return spaceBudget;
   }
 
   void advanceSyncedWalPosition(long position) {
@@ -276,7 +274,7 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   private void checkFreeSpace() throws IOException {
-    usableBytes = disk.getUsableBytes();
+    usableBytes = spaceBudget.sampleUsableBytes(disk);
     diskFull =
         usableBytes < config.reserveBytes() || workers.stream().anyMatch(StorageWorker::isBlocked);
   }

@@ -153,14 +153,25 @@ final class StoredLog implements GroupLog {
         appliedIndex,
         getLastIndex());
     logChange(new WalRecord.Append(groupId, index, appliedIndex, entry));
-    budget.removeBytes(cache.removeFrom(index));
+    discardFrom(index);
     addEntry(entry);
+  }
+
+  private void discardFrom(long index) {
+    long heapBytes = cache.removeFrom(index);
+    if (heapBytes > 0) {
+      budget.removeBytes(heapBytes);
+      store.getSpaceBudget().completePendingBytes(heapBytes);
+    }
   }
 
   private void addEntry(LogEntry entry) {
     cache.addEntry(entry);
     terms.setLastTerm(cache.getLastIndex(), entry.term());
-    budget.addBytes(EntryCache.getHeapSize(entry));
+    int heapBytes = EntryCache.getHeapSize(entry);
+    budget.addBytes(heapBytes);
+    // The heap size is an upper bound of the size in a segment.
+    store.getSpaceBudget().addPendingBytes(heapBytes);
   }
 
   @Override
@@ -206,8 +217,9 @@ final class StoredLog implements GroupLog {
 
   private void discardContents() {
     budget.removeBufferedBytes(this, bufferedHeapBytes);
+    store.getSpaceBudget().completePendingBytes(bufferedHeapBytes);
     bufferedHeapBytes = 0;
-    budget.removeBytes(cache.removeFrom(getAppliedIndex() + 1));
+    discardFrom(getAppliedIndex() + 1);
     discardThrough(getAppliedIndex());
     segments.forEach(store::deleteSegment);
   }
@@ -354,6 +366,7 @@ final class StoredLog implements GroupLog {
       segment.markWritten(info);
       writtenIndex = info.getLastIndex();
     }
+    store.getSpaceBudget().completePendingBytes(heapBytes);
     budget.onChunkWritten(this, info.getLastIndex(), heapBytes);
   }
 

@@ -386,6 +386,22 @@ class DeferralTest {
 
   @Test
   void copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns() {
+    commitDeferredTransactionsOnFullDisks(40 << 20);
+    assertThat(fixture.getLeader().getLogEndOffset() - 61).isBetween(1L, 21L);
+
+    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(1L << 40));
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 121);
+  }
+
+  @Test
+  void copiesThatFitInTheDiskReserveAreDelivered() {
+    commitDeferredTransactionsOnFullDisks(300 << 20);
+
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(121);
+  }
+
+  /** Commits 60 deferred batches of 1 MB, whose copies start at offset 61. */
+  private void commitDeferredTransactionsOnFullDisks(long usableBytes) {
     restartWithProductionStorage();
     List<ScriptedProducer> importers =
         LongStream.range(10, 14).mapToObj(this::createProducer).toList();
@@ -396,16 +412,12 @@ class DeferralTest {
     }
     otherProducer.commitValues("fast");
     fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 61);
-    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(300 << 20));
+    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(usableBytes));
     fixture.runUntil(
         () -> fixture.getLeader().getReplica().getAppendError() == ErrorCode.DISK_FULL);
 
     writes.forEach(write -> shard.pushOutcome(write.transactionId(), true));
     fixture.runForMillis(5_000);
-    assertThat(fixture.getLeader().getLogEndOffset() - 61).isBetween(30L, 35L);
-
-    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(1L << 40));
-    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 121);
   }
 
   @Test

@@ -165,6 +165,28 @@ final class NodeStorageTest {
   }
 
   @Test
+  void unwrittenEntriesCountAgainstTheReserve() throws IOException {
+    node.restart(StorageConfig.TINY);
+    long usableBytes = StorageConfig.TINY.reserveBytes() - 1;
+    node.disk.limitUsableBytes(usableBytes);
+    node.simulator.runUntil(node.store::isDiskFull, Duration.ofSeconds(1));
+
+    // Each backlog fits on its own, and the free space is not sampled between them.
+    while (node.store.hasReserveFor(100)) {
+      node.appendEntries(1);
+      assertThat(node.log.getLastIndex()).isLessThan(usableBytes / Encoding.ENTRY_HEADER_BYTES);
+    }
+    node.applyEntries();
+    assertThat(node.trySync()).isTrue();
+    node.waitForCheckpoint();
+    assertThat(node.disk.getUsableBytes()).isGreaterThan(usableBytes / 8);
+
+    node.store.deleteLog(StorageFixture.GROUP_ID);
+    node.waitForCheckpoint();
+    node.simulator.runUntil(() -> node.store.hasReserveFor(Long.MAX_VALUE), Duration.ofSeconds(1));
+  }
+
+  @Test
   void resumesWhenSpaceReturns() throws IOException {
     node.restart(StorageConfig.TINY);
     node.commitEntries(100);

@@ -1,0 +1,60 @@
+package io.verdict.server.wal;
+
+import io.verdict.runtime.Disk;
+import java.io.IOException;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Decides what may use a node's disk reserve. It subtracts from the last sample of the free space
+ * all bytes that any loop has accepted and that were unwritten at that time. It is thread-safe.
+ */
+final class SpaceBudget {
+  /**
+   * @param baselineBytes the accepted bytes when the free space fell below the reserve
+   */
+  private record Sample(long usableBytes, long completedBytes, long baselineBytes) {}
+
+  private final long reserveBytes;
+  private final LongAdder acceptedBytes = new LongAdder();
+  private final LongAdder completedBytes = new LongAdder();
+  private volatile Sample sample;
+
+  SpaceBudget(long reserveBytes) {
+    this.reserveBytes = reserveBytes;
+    this.sample = new Sample(reserveBytes, 0, 0);
+  }
+
+  /** Counts bytes that will be written to the WAL or to a segment. */
+  void addPendingBytes(long sizeBytes) {
+    acceptedBytes.add(sizeBytes);
+  }
+
+  /** Reports that pending bytes were written or discarded. The next sample reflects it. */
+  void completePendingBytes(long sizeBytes) {
+    completedBytes.add(sizeBytes);
+  }
+
+  /** Samples and returns the usable bytes of {@code disk}. Calls must not overlap. */
+  long sampleUsableBytes(Disk disk) throws IOException {
+    // Read first, so that a concurrent write is counted twice rather than omitted.
+    long completedBeforeSample = completedBytes.sum();
+    long usableBytes = disk.getUsableBytes();
+    Sample previous = sample;
+    long baselineBytes =
+        previous.usableBytes < reserveBytes ? previous.baselineBytes : acceptedBytes.sum();
+    sample = new Sample(usableBytes, completedBeforeSample, baselineBytes);
+    return usableBytes;
+  }
+
+  /**
+   * The last quarter of the reserve is kept for checkpoints. If other files have taken part of it,
+   * all backlogs together, each in both the WAL and a segment, may use half of the remainder.
+   */
+  boolean hasReserveFor(long backlogBytes) {
+    Sample current = sample;
+    long totalBytes = acceptedBytes.sum();
+    long availableBytes = current.usableBytes - (totalBytes - current.completedBytes);
+    long usedBytes = totalBytes - current.baselineBytes;
+    return availableBytes >= reserveBytes / 4 || backlogBytes <= (availableBytes - usedBytes) / 4;
+  }
+}
