@@ -24,3 +24,4 @@ the refused heartbeat and the rejoin, or if it commits the refused input again w
 
 **Test.** `PartitionOwnershipTest.refusesOneTransactionOfFencedMemberWithoutFetch` and
 `refusesFencedMemberThatCommitsFetchedPosition`.
+`refusesFencedMemberThatRejoinsAtNextCoordinator` is expected to fail.

@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionOwnershipTest {
   private final GroupFixture fixture = new GroupFixture();
@@ -98,13 +99,27 @@ class PartitionOwnershipTest {
         .isEqualTo(fetchesEarly ? Errors.ILLEGAL_GENERATION : Errors.NONE);
   }
 
+  @Test
+  @ExpectedToFail(
+      "kip848-paused-member-commits-after-rejoin: a fencing is stored only at the rejoin")
+  void refusesFencedMemberThatRejoinsAtNextCoordinator() {
+    fencePausedMember();
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(joinGroup("paused"), 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
   private Member rejoinAfterSessionTimeout() {
+    fencePausedMember();
+    return joinGroup("paused");
+  }
+
+  private void fencePausedMember() {
     Member expired = joinGroup("paused");
     fixture.simulator.runFor(Duration.ofSeconds(50));
     fixture.commitOffset(10);
     assertThat(sendHeartbeat(createHeartbeat(expired)).errorCode())
         .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
-    return joinGroup("paused");
   }
 
   private Member joinGroup(String memberId) {
