@@ -134,6 +134,17 @@ class NativeSecurityIT {
   }
 
   @Test
+  void recoverySeesEveryPartitionWithAlterOnTheCluster() throws IOException {
+    Map<String, Object> operator = secure.createUser("recovery", "--operation alter --cluster");
+
+    try (VerdictAdmin admin = VerdictAdmin.open(operator)) {
+      int controllerId = admin.describeClusterAsync().join().controllers().get(0).nodeId();
+      assertThat(new ToolRequests(admin).getLoggedMetadata(controllerId).join().getTopic("orders"))
+          .isNotNull();
+    }
+  }
+
+  @Test
   void verifiesTheHostNameByDefault() {
     Address unlisted = new Address("localhost", getControllerAddress().port());
     Map<String, Object> properties = secure.createCertificateProperties("admin");

@@ -128,6 +128,7 @@ final class PartitionCoordinator {
     log.replayRecords(
         (offset, transactionId, record) -> {
           clock.restoreTime(record);
+          OffsetOrigins.rewindOutdatedOffset(record, topics);
           SubscriptionPatterns.expireMatches(record);
           applyRecord(offset, transactionId, record);
           if (record.key() instanceof OffsetCommitKey key
@@ -201,6 +202,10 @@ final class PartitionCoordinator {
     }
     TopicCatalog previous = topics;
     topics = TopicCatalog.copyTopics(context.cluster().getMetadata());
+    if (previous.hasRecreatedPartition(topics)) {
+      close(); // The next coordinator rewinds that partition's offsets while it loads.
+      return;
+    }
     TopicCatalog.Delta delta = previous.computeDelta(topics);
     groups.onMetadataUpdate(delta, topics);
     deleteOffsets(delta.listDeletedTopics());
@@ -409,6 +414,7 @@ final class PartitionCoordinator {
     List<byte[]> batches;
     try {
       result = operation.generateRecords(groups);
+      result.records().forEach(record -> OffsetOrigins.addOrigin(record, topics));
       records =
           transactionId == null
               ? retention.addDepartureTime(result.records())

@@ -1,6 +1,7 @@
 package io.verdict.server.group;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.ImmutableIntArray;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.server.kafka.common.KafkaTypes;
 import java.util.ArrayList;
@@ -19,7 +20,12 @@ record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Top
     implements CoordinatorMetadataImage {
 
   /** Only leaders serve fetches, so racks are omitted, and moving a replica starts no rebalance. */
-  record Topic(String name, Uuid id, int partitionCount) implements TopicMetadata {
+  record Topic(String name, Uuid id, ImmutableIntArray groupIds) implements TopicMetadata {
+    @Override
+    public int partitionCount() {
+      return groupIds.length();
+    }
+
     @Override
     public List<String> partitionRacks(int partitionIndex) {
       return new ArrayList<>(); // The caller sorts it.
@@ -51,11 +57,25 @@ record TopicCatalog(long version, Map<String, Topic> topicsByName, Map<Uuid, Top
     for (var source : metadata.getTopics()) {
       Topic topic =
           new Topic(
-              source.name(), KafkaTypes.toKafkaUuid(source.topicId()), source.groupIds().length);
+              source.name(),
+              KafkaTypes.toKafkaUuid(source.topicId()),
+              ImmutableIntArray.copyOf(source.groupIds()));
       catalog.topicsByName.put(topic.name(), topic);
       catalog.topicsById.put(topic.id(), topic);
     }
     return catalog;
+  }
+
+  /** Returns whether a partition has another log in {@code next}. */
+  boolean hasRecreatedPartition(TopicCatalog next) {
+    for (Topic topic : topicsById.values()) {
+      Topic nextTopic = next.topicsById.getOrDefault(topic.id(), topic);
+      int count = Math.min(topic.partitionCount(), nextTopic.partitionCount());
+      if (!topic.groupIds().subArray(0, count).equals(nextTopic.groupIds().subArray(0, count))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Delta computeDelta(TopicCatalog next) {

@@ -92,13 +92,7 @@ public final class RecoveryProcedure {
     ReplicaInventory inventory = collectInventory();
     List<Survivor> survivors = findSurvivors(inventory);
     boolean isMetadataLost = includesMetadata(survivors);
-    List<StoredReplica> metadataLogs = inventory.listSurvivors(GroupIds.METADATA);
-    // A restarted survivor publishes only its last checkpoint, but a recovery keeps its whole log.
-    ClusterMetadata metadata =
-        awaitResult(
-            isMetadataLost && !metadataLogs.isEmpty()
-                ? requests.getLoggedMetadata(metadataLogs.get(0).nodeId())
-                : requests.copyMetadata());
+    ClusterMetadata metadata = readMetadata(inventory);
     // The client has no address for a broker that registered after that checkpoint.
     metadata.getBrokers().stream()
         .map(BrokerMetadata::nodeId)
@@ -254,7 +248,20 @@ public final class RecoveryProcedure {
   }
 
   private PartitionFindings examinePartitions() {
-    return new PartitionFindings(awaitResult(requests.copyMetadata()), collectInventory());
+    ReplicaInventory inventory = collectInventory();
+    return new PartitionFindings(readMetadata(inventory), inventory);
+  }
+
+  /**
+   * Prefers a controller's log. The client's metadata lacks the topics that it may not describe,
+   * and a restarted survivor publishes only its last checkpoint.
+   */
+  private ClusterMetadata readMetadata(ReplicaInventory inventory) {
+    List<StoredReplica> metadataLogs = inventory.listSurvivors(GroupIds.METADATA);
+    return awaitResult(
+        metadataLogs.isEmpty()
+            ? requests.copyMetadata()
+            : requests.getLoggedMetadata(metadataLogs.get(0).nodeId()));
   }
 
   private void recreatePartitions(List<AffectedPartition> partitions) {

@@ -35,12 +35,14 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
                     || change instanceof RemoveTopic);
   }
 
+  public static MetadataDelta removeAccessChanges(MetadataDelta delta) {
+    return new MetadataDelta(
+        delta.changes().stream().filter(change -> !(change instanceof AccessChange)).toList());
+  }
+
   public MetadataDelta filterDelta(MetadataDelta delta) {
     List<Change> changes = new ArrayList<>();
-    for (Change change : delta.changes()) {
-      if (change instanceof AccessChange) {
-        continue;
-      }
+    for (Change change : removeAccessChanges(delta).changes()) {
       if (authorizer.isUnrestricted(principal)) {
         changes.add(change);
       } else {
