@@ -458,8 +458,12 @@ public sealed interface CoordinatorMessage extends Message {
   @Tag(120)
   record GetKeyHorizon(int shard, long term) implements CoordinatorMessage, NodeOnly {}
 
-  /** Answers {@link GetKeyHorizon} with its {@code term}, and a horizon that is committed. */
+  /**
+   * Answers {@link GetKeyHorizon} with its {@code term}, and the horizon and log time of the
+   * sender's last applied entry.
+   */
   @Tag(121)
-  record CommittedKeyHorizon(int shard, long term, long keyHorizonMillis)
+  record CommittedKeyHorizon(
+      int shard, long term, long keyHorizonMillis, long appliedIndex, long logTimeMillis)
       implements CoordinatorMessage, NodeOnly {}
 }

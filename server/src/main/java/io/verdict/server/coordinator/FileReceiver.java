@@ -28,9 +28,11 @@ final class FileReceiver {
   /** Spreads writeback, which would otherwise delay the fsyncs of the node's WAL. */
   private static final long SYNC_INTERVAL_BYTES = 8 << 20;
 
+  private static final FileListing EMPTY_LISTING = new FileListing(0, List.of());
+
   private final StoreFiles store;
   private final Path directory;
-  private FileListing listing = new FileListing(0, List.of());
+  private FileListing listing = EMPTY_LISTING;
 
   FileReceiver(StoreFiles store) {
     this.store = store;
@@ -46,6 +48,9 @@ final class FileReceiver {
     if (!(request instanceof ReadFile read)) {
       adoptListing(FileListing.CODEC.decode(data));
       return requestMissingFile(0);
+    }
+    if (listing.files().isEmpty()) {
+      return new FileRequest.ListFiles(); // The earlier chunks were discarded.
     }
     StoredFile file = listing.files().get(read.fileIndex());
     Path partialPath = directory.resolve("partial-" + file.name());
@@ -68,6 +73,7 @@ final class FileReceiver {
   }
 
   void discardFiles() throws IOException {
+    listing = EMPTY_LISTING;
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -239,19 +239,30 @@ final class Shard implements StateMachine {
   /** The refused entries carry the key horizon, which may free the disk. */
   @Override
   public void onAppendWithoutSpace(Connection leaderConnection) {
-    // With an empty timeline a recovery may declare no loss, which dropExpiredKeys relies on.
-    if (leaderConnection.supportsVersion(Versions.V3) && !state.getTimeline().isEmpty()) {
+    if (leaderConnection.supportsVersion(Versions.V3)) {
       leaderConnection.send(new GetKeyHorizon(state.getShard(), replica.getTerm()));
     }
   }
 
   void reportKeyHorizon(Connection connection, GetKeyHorizon request) {
     connection.send(
-        new CommittedKeyHorizon(request.shard(), request.term(), state.getKeyHorizonMillis()));
+        new CommittedKeyHorizon(
+            request.shard(),
+            request.term(),
+            state.getKeyHorizonMillis(),
+            state.getLastEntryIndex(),
+            state.getLogTimeMillis()));
   }
 
   void dropExpiredKeys(CommittedKeyHorizon horizon) {
-    if (horizon.term() == replica.getTerm()) {
+    if (horizon.term() != replica.getTerm()) {
+      return;
+    }
+    store.expireCopy(
+        horizon.keyHorizonMillis(),
+        new StoreScanner.AppliedEntry(horizon.appliedIndex(), horizon.logTimeMillis()));
+    // With an empty timeline a recovery may declare no loss, which dropExpiredKeys relies on.
+    if (!state.getTimeline().isEmpty()) {
       store.dropExpiredKeys(horizon.keyHorizonMillis());
     }
   }

@@ -366,6 +366,10 @@ final class ShardState {
     return keyRate.getKeysPerDay();
   }
 
+  long getLastEntryIndex() {
+    return lastEntryIndex;
+  }
+
   long getLogTimeMillis() {
     return logTimesMillis[shard];
   }

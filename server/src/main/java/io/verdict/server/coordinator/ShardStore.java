@@ -64,6 +64,7 @@ final class ShardStore implements StateMachine.ExternalState {
 
   private int pendingQueryCount;
   private long appliedIndex;
+  private volatile boolean isCopyExpiryQueued;
   private long logTimeMillis;
   private long keyHorizonMillis;
   private long logBaseIndex;
@@ -167,6 +168,18 @@ final class ShardStore implements StateMachine.ExternalState {
     if (committedHorizonMillis > keyHorizonMillis
         && submittedBatches.size() < MAX_QUEUED_BATCH_COUNT) {
       submitBatch(committedHorizonMillis);
+    }
+  }
+
+  /** Queues {@link StoreCopier#expireCopy}, unless an earlier call is still queued. */
+  void expireCopy(long committedHorizonMillis, AppliedEntry leaderEntry) {
+    if (!isCopyExpiryQueued) {
+      isCopyExpiryQueued = true;
+      worker.submit(
+          () -> {
+            isCopyExpiryQueued = false;
+            getCopier().expireCopy(committedHorizonMillis, leaderEntry);
+          });
     }
   }
 
@@ -287,7 +300,8 @@ final class ShardStore implements StateMachine.ExternalState {
     for (Write write : submitted.writes) {
       write.writeRecords(schema);
     }
-    schema.completeWrites(horizonMillis, baseIndex, getCopier().isCopyPending(index));
+    schema.completeWrites(
+        horizonMillis, baseIndex, getCopier().isCopyPending(index, horizonMillis));
     flushIfBufferIsFull();
     @Nullable KeyRecord[] keyRecords = schema.getKeys(submitted.keys);
     List<Runnable> queryCallbacks = new ArrayList<>(submitted.queries.size());

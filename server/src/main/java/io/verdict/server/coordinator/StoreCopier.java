@@ -39,6 +39,12 @@ final class StoreCopier {
   private boolean hasReceivedDamagedFile;
   private long appliedIndexAtLastChunk = -1;
 
+  /** The log replays every copied key that is newer than this index. */
+  private long maxStartIndex;
+
+  /** A log time no earlier than that index and the last received file, if one is known. */
+  private long copyEndMillis = Long.MAX_VALUE;
+
   private record PrefetchedChunk(byte[] cursor, Chunk chunk) {}
 
   StoreCopier(KeyValueStore store, StoreSchema schema) throws IOException {
@@ -48,6 +54,7 @@ final class StoreCopier {
     fileSender = files == null ? null : new FileSender(files);
     fileReceiver = files == null ? null : new FileReceiver(files);
     savedCursor = schema.getCopyCursor();
+    maxStartIndex = savedCursor.length > 0 ? StoreScanner.getStartIndex(savedCursor) : 0;
   }
 
   byte[] getResumeCursor(byte[] cursor, long snapshotIndex, AppliedEntry applied) {
@@ -91,10 +98,29 @@ final class StoreCopier {
     }
   }
 
-  /** Returns whether the store may hold copied records of a snapshot that is not installed yet. */
-  boolean isCopyPending(long appliedIndex) {
+  /**
+   * Returns whether the store may hold unexpired copied keys of a snapshot that is not installed
+   * yet.
+   */
+  boolean isCopyPending(long appliedIndex, long keyHorizonMillis) {
+    if (keyHorizonMillis > copyEndMillis) {
+      return false;
+    }
     return appliedIndex <= appliedIndexAtLastChunk
         || (savedCursor.length > 0 && StoreScanner.isResumable(savedCursor, appliedIndex));
+  }
+
+  /**
+   * Dates a copy that waits for disk space by {@code leaderEntry}. Once the horizon has passed that
+   * time, its files are deleted, and its records no longer prevent the expiry of their tables.
+   */
+  void expireCopy(long keyHorizonMillis, AppliedEntry leaderEntry) throws IOException {
+    if (leaderEntry.index() >= maxStartIndex) {
+      copyEndMillis = Math.min(copyEndMillis, leaderEntry.logTimeMillis());
+    }
+    if (keyHorizonMillis > copyEndMillis) {
+      discardReceivedFiles();
+    }
   }
 
   /**
@@ -120,6 +146,7 @@ final class StoreCopier {
       mergeRecords(chunk);
       return chunk.nextCursor();
     }
+    copyEndMillis = Long.MAX_VALUE;
     // A crash during the replacement leaves an empty store, which must be a valid one.
     if (applied.index() == 0) {
       try {
@@ -145,10 +172,15 @@ final class StoreCopier {
 
   private void mergeRecords(Chunk chunk) throws IOException {
     StoreScanner.ChunkData records = StoreScanner.CHUNK_CODEC.decode(chunk.data());
+    byte[] cursor = chunk.nextCursor();
+    long startIndex = cursor == null ? records.completeIndex() : StoreScanner.getStartIndex(cursor);
+    if (startIndex > maxStartIndex) {
+      maxStartIndex = startIndex;
+      copyEndMillis = Long.MAX_VALUE;
+    }
     if (!records.entries().isEmpty()) {
       store.importEntries(records.tableId(), records.entries());
     }
-    byte[] cursor = chunk.nextCursor();
     if (cursor == null) {
       store.completeImport();
       schema.advanceCompleteIndex(records.completeIndex());

@@ -75,6 +75,14 @@ final class StoreScanner {
     return decodeCursor(encodedCursor, AppliedEntry.NONE).getResumedRangeIndex() - 1;
   }
 
+  /**
+   * Returns the highest snapshot index whose copy may resume at a cursor, or {@code Long.MAX_VALUE}
+   * if it is unknown.
+   */
+  static long getStartIndex(byte[] encodedCursor) {
+    return decodeCursor(encodedCursor, AppliedEntry.NONE).startIndex;
+  }
+
   /** Returns whether a replica that has applied {@code appliedIndex} may resume at a cursor. */
   static boolean isResumable(byte[] encodedCursor, long appliedIndex) {
     RangeCursor cursor = decodeCursor(encodedCursor, AppliedEntry.NONE);

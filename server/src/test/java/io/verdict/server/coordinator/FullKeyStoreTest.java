@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +147,40 @@ class FullKeyStoreTest {
           fileSystem.freeSpace();
           cursor = target.getResumeCursor(cursor, 2, applied);
         }
+      }
+    }
+    assertStoreHasEntries();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void pausedCopyExpiresAndThenResumes(long appliedIndex) throws IOException {
+    try (var sourceFactory = new RocksDbStoreFactory(directory.resolve("source"), 16 << 20)) {
+      KeyValueStore sourceStore = sourceFactory.openStore(0);
+      sourceStore.putEntries(TABLE_ID, createEntries(0));
+      sourceStore.flushWrites();
+      StoreCopier source = new StoreCopier(sourceStore, new StoreSchema(sourceStore, 1));
+      StoreCopier target = new StoreCopier(store, new StoreSchema(store, 1));
+      AppliedEntry applied = new AppliedEntry(appliedIndex, 0);
+      byte[] cursor = target.getResumeCursor(new byte[0], 2, applied);
+      for (int chunkIndex = 0; chunkIndex < 3; chunkIndex++) {
+        cursor = requireNonNull(target.writeChunk(source.readChunk(cursor, 50_000, 2, 1), applied));
+      }
+      Path incoming = Path.of(requireNonNull(store.getFiles()).getDirectory() + ".incoming");
+
+      // An entry before the source's index 2 does not date the copied records.
+      target.expireCopy(0, new AppliedEntry(1, appliedIndex == 0 ? 5_000 : 1_000));
+      target.expireCopy(0, new AppliedEntry(2, 5_000));
+      target.expireCopy(5_000, new AppliedEntry(3, 65_000));
+      assertThat(target.isCopyPending(appliedIndex, 5_000)).isTrue();
+      assertThat(Files.exists(incoming)).isEqualTo(appliedIndex == 0);
+
+      target.expireCopy(6_000, new AppliedEntry(4, 66_000));
+      assertThat(incoming).doesNotExist();
+      assertThat(target.isCopyPending(appliedIndex, 6_000)).isFalse();
+
+      while (cursor != null) {
+        cursor = target.writeChunk(source.readChunk(cursor, 50_000, 4, 2), applied);
       }
     }
     assertStoreHasEntries();
