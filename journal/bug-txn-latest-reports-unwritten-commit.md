@@ -12,7 +12,7 @@ is, the client is repeating the previous commit, and succeeds without a log reco
   a delayed copy of that commit would end its next transaction.
 - Omitting empty commits from the report was rejected: it needs a stored count for each closed epoch, and a new client API.
 
-An epoch that was opened before cluster version 3 still counts twice. So does a repeated commit if a delayed AddOffsetsToTxn arrives between
+Older epochs [are tracked later](bug-txn-latest-wrong-after-upgrade.md). A repeated commit still counts twice if a delayed AddOffsetsToTxn arrives between
 its two attempts.
 
 Tests: `TransactionV1Test.repeatedCommitDoesNotCountAsATransaction`, and `delayedCommitWithoutItsOffsetsLeavesALaterTransactionOpen` for the second point.

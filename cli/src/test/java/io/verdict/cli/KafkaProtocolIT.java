@@ -326,6 +326,29 @@ class KafkaProtocolIT {
   }
 
   @Test
+  void resumesLaterTransactionsOfAConnectionWithVersion5() throws IOException {
+    createTopic("rescaled", 1);
+    long firstId = initProducer("subtask-0");
+    long secondId = initProducer("subtask-1");
+    long abortedId = initProducer("subtask-2");
+    for (long producerId : new long[] {firstId, secondId, abortedId}) {
+      assertThat(produceTransactional("rescaled", producerId, 0).errorCode()).isZero();
+    }
+    assertThat(endTransaction("subtask-2", abortedId, 0, false).errorCode()).isZero();
+    client.exchangeRequest(createEnd("subtask-0", firstId, 0, true), 4, EndTxnResponseData.class);
+    long ownId = initProducer("subtask-3");
+    assertThat(produceTransactional("rescaled", ownId, 0).errorCode()).isZero();
+    admin.deleteTopic("rescaled");
+    createTopic("rescaled", 1);
+
+    assertThat(endTransaction("subtask-1", secondId, 0, true).errorCode()).isZero();
+    assertThat(endTransaction("subtask-2", abortedId, 0, true).errorCode())
+        .isEqualTo(Errors.INVALID_TXN_STATE.code());
+    assertThat(endTransaction("subtask-3", ownId, 0, true).errorCode())
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE.code());
+  }
+
+  @Test
   void listsOnlyItsOwnApiWhenItRefusesAnApiVersionsVersion() throws IOException {
     ApiVersionsResponseData refusal =
         client.exchangeRequest(new ApiVersionsRequestData(), 5, ApiVersionsResponseData.class);

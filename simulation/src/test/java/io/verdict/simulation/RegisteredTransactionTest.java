@@ -99,6 +99,23 @@ class RegisteredTransactionTest {
   }
 
   @Test
+  void timesOutAfterItsOnlyTopicIsDeleted() {
+    scenario.runFor(Duration.ofMinutes(5));
+    scenario.performOperation(new AdminOperation.DeleteTopic(WRITTEN.topic()));
+    scenario.runFor(Duration.ofMinutes(5).plusSeconds(10));
+
+    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @Test
+  void staysOpenUntilItsTimeoutAfterItsOnlyTopicIsDeleted() {
+    scenario.performOperation(new AdminOperation.DeleteTopic(WRITTEN.topic()));
+    scenario.runFor(Duration.ofMinutes(9));
+
+    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void refusesNewBatchesAfterItsCommit() {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
 

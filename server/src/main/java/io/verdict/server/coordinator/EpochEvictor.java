@@ -53,6 +53,7 @@ final class EpochEvictor {
   private static final long REFRESH_LIFETIME_MILLIS = 120_000;
 
   private final ShardState state;
+  private final LegacyEpochs legacyEpochs;
   private final LeaderLog log;
   private final ClusterView cluster;
   private final EventLoop loop;
@@ -76,11 +77,13 @@ final class EpochEvictor {
 
   EpochEvictor(
       ShardState state,
+      ShardStore store,
       LeaderLog log,
       ClusterView cluster,
       EventLoop loop,
       CoordinatorConfig config) {
     this.state = state;
+    this.legacyEpochs = new LegacyEpochs(state, store);
     this.log = log;
     this.cluster = cluster;
     this.loop = loop;
@@ -97,6 +100,7 @@ final class EpochEvictor {
       refreshMillisByProducerId
           .values()
           .removeIf(millis -> state.getLogTimeMillis() - millis > REFRESH_LIFETIME_MILLIS);
+      legacyEpochs.removeClosedEpochs();
       closeLargestEpochs();
       startIdleQuery();
     }
@@ -173,7 +177,8 @@ final class EpochEvictor {
         renewIfDue(epoch.getProducerId(), epoch.getEpoch());
       } else if (isIdle(epoch)
           && state.isHomeShard(epoch.getProducerId())
-          && candidates.size() < MAX_CANDIDATES_PER_SCAN) {
+          && candidates.size() < MAX_CANDIDATES_PER_SCAN
+          && !isWithinLegacyTimeout(epoch)) {
         candidates.add(epoch);
       }
     }
@@ -245,6 +250,13 @@ final class EpochEvictor {
       }
     }
     return false;
+  }
+
+  /** Near the limit it returns false, because most legacy epochs may be single-use ones. */
+  private boolean isWithinLegacyTimeout(ProducerEpoch epoch) {
+    return reducedIdleTimeoutMillis >= idleTimeoutMillis
+        && getIdleMillis(epoch) < LegacyEpochs.IDLE_TIMEOUT_MILLIS
+        && legacyEpochs.mayBeLegacy(epoch);
   }
 
   private boolean isIdle(ProducerEpoch epoch) {

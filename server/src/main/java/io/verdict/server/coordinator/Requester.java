@@ -57,6 +57,20 @@ sealed interface Requester {
     public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {}
   }
 
+  /** The shard's own leader, which is neither authorized nor answered. */
+  record Local() implements Requester {
+    @Override
+    public Connection connection() {
+      throw new IllegalStateException("A local requester has no connection");
+    }
+
+    @Override
+    public void sendDecision(TransactionId id, Decision decision, long logTimeMillis) {}
+
+    @Override
+    public void sendUndecided(TransactionId id, ErrorCode error, long logTimeMillis) {}
+  }
+
   /** A broker that registers a Kafka transaction. */
   record Registrant(Connection connection, long requestId) implements Requester {
     @Override

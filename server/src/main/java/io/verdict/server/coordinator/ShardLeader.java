@@ -33,7 +33,8 @@ record ShardLeader(
     TransactionManager transactions =
         new TransactionManager(
             state, store, log, responder, config.maxPendingRequests(), keys, context);
-    EpochEvictor evictor = new EpochEvictor(state, log, context.cluster(), context.loop(), config);
+    EpochEvictor evictor =
+        new EpochEvictor(state, store, log, context.cluster(), context.loop(), config);
     return new ShardLeader(
         log,
         transactions,

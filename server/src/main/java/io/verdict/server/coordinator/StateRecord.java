@@ -113,7 +113,10 @@ public sealed interface StateRecord {
   @Tag(50)
   record OpenOrderedEpoch(OpenEpoch open, boolean registersTransactions) implements StateRecord {}
 
-  /** Adds to the registration of an undecided transaction, and is ignored for any other. */
+  /**
+   * Adds to the registration of an undecided transaction and tracks its epoch. It is ignored for
+   * any other transaction.
+   */
   @Tag(51)
   record RegisterTransaction(TransactionRegistration registration) implements StateRecord {}
 

@@ -117,14 +117,29 @@ final class TransactionDecider {
 
   /** Aborts have a limit of their own, so that commits cannot displace resolutions. */
   void startAbort(TransactionRequest.Abort request) {
-    ErrorCode error = log.getResolutionError();
+    ErrorCode error = getAbortError();
     if (error != ErrorCode.NONE) {
       responder.sendUndecided(request, error);
-    } else if (pendingDecisions.size() - commitQueue.getStartedCount() >= maxPendingAborts) {
-      responder.sendUndecided(request, ErrorCode.OVERLOADED);
     } else {
       startDecision(request);
     }
+  }
+
+  /** Aborts the undecided transaction {@code id} if that is possible now. The caller repeats it. */
+  void abortExpiredTransaction(TransactionId id) {
+    if (!isPending(id) && getAbortError() == ErrorCode.NONE) {
+      startDecision(
+          new TransactionRequest.Abort(
+              new Requester.Local(), id, new int[0], AbortReason.TIMED_OUT));
+    }
+  }
+
+  private ErrorCode getAbortError() {
+    ErrorCode error = log.getResolutionError();
+    return error == ErrorCode.NONE
+            && pendingDecisions.size() - commitQueue.getStartedCount() >= maxPendingAborts
+        ? ErrorCode.OVERLOADED
+        : error;
   }
 
   private void startDecision(TransactionRequest request) {
@@ -226,7 +241,9 @@ final class TransactionDecider {
     } else {
       metrics.commitLatency().recordDuration(clock.getMonotonicNanos() - pending.startNanos);
     }
-    responder.answerFirstRequest(pending.request, decision);
+    if (!(pending.request.requester() instanceof Requester.Local)) {
+      responder.answerFirstRequest(pending.request, decision);
+    }
     if (pending.laterRequesters != null) {
       responder.sendDecision(pending.laterRequesters, id, decision);
     }

@@ -1,7 +1,9 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
@@ -26,6 +28,7 @@ final class TransactionManager {
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
   private final TransactionDecider decider;
+  private final OrphanedTransactions orphanedTransactions;
 
   /** A decision of a closed epoch, and the principal that opened that epoch. */
   private record ClosedDecision(String owner, Decision decision) {}
@@ -59,6 +62,7 @@ final class TransactionManager {
             responder,
             maxPendingRequests,
             context);
+    orphanedTransactions = new OrphanedTransactions(state, metadata, context.loop());
   }
 
   /** Returns whether the log, a request or an inquiry shows an undecided transaction. */
@@ -75,6 +79,7 @@ final class TransactionManager {
 
   void onTick() {
     inquiries.onTick(this::expireHeldCommit);
+    orphanedTransactions.onTick(decider::abortExpiredTransaction);
   }
 
   /**
@@ -118,7 +123,10 @@ final class TransactionManager {
     if (concernsDeletedPartition(request)) {
       handleIncomplete(request, confirmed);
     } else if (request instanceof TransactionRequest.Commit commit) {
-      if (!commit.awaitsInquiry()
+      if (startsTracking(commit)) {
+        appendRegistration(
+            commit, new TransactionRegistration(commit.id(), /* hasWrites= */ true, new int[0], 0));
+      } else if (!commit.awaitsInquiry()
           || state.getRegistry().hasWrites(commit.id())
           || hasInquirer(commit.id())) {
         decider.startCommit(commit);
@@ -128,8 +136,9 @@ final class TransactionManager {
     } else if (request instanceof TransactionRequest.Abort abort) {
       decider.startAbort(abort);
     } else if (request instanceof TransactionRequest.Register register
+        && (state.getRegistry().isTracked(request.id().producerId()) || startsTracking(request))
         && state.getRegistry().lacksRegistration(register.registration())) {
-      appendRegistration(register);
+      appendRegistration(register, register.registration());
     } else if (request.requester() instanceof Requester.Partition partition) {
       TransactionRequest heldCommit = inquiries.addInquirer(request.id(), partition);
       if (heldCommit != null) {
@@ -138,6 +147,23 @@ final class TransactionManager {
     } else {
       reportAbsence(request, ErrorCode.NONE, confirmed);
     }
+  }
+
+  /**
+   * Returns whether {@code request} shows that an untracked epoch is a Kafka producer's, at a time
+   * when every broker registers writes. A commit of protocol V1 counts, since all of its writes may
+   * have preceded the upgrade, and its repetition must find the next transaction unused.
+   */
+  private boolean startsTracking(TransactionRequest request) {
+    boolean isFromKafkaProducer =
+        request instanceof TransactionRequest.Commit commit
+            ? commit.participantGroupIds().length == 0
+                && !commit.awaitsInquiry()
+                && commit.requester().connection().getPeer().node() != null
+            : request.requester() instanceof Requester.Registrant;
+    return isFromKafkaProducer
+        && !state.getRegistry().isTracked(request.id().producerId())
+        && metadata.getClusterVersion() >= Versions.V3;
   }
 
   /** Matches a Java producer's commit after a topic's deletion, and that topic's abort request. */
@@ -164,10 +190,11 @@ final class TransactionManager {
     }
   }
 
-  private void appendRegistration(TransactionRequest.Register request) {
+  private void appendRegistration(
+      TransactionRequest request, TransactionRegistration registration) {
     ErrorCode error = state.getRegistry().getCapacityError(request.id());
     if (error == ErrorCode.NONE) {
-      appendAndRepeat(request, new StateRecord.RegisterTransaction(request.registration()));
+      appendAndRepeat(request, new StateRecord.RegisterTransaction(registration));
     } else {
       responder.sendUndecided(request, error);
     }

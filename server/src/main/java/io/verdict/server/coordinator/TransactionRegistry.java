@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The undecided transactions of Kafka producers, as the shard's log records them. A broker
  * registers each write before it appends it. So in a tracked epoch, a transaction without a
  * registration has no record, which the silence of its partitions could never prove.
+ *
+ * <p>An epoch that was opened before cluster version 3 is tracked from its first logged
+ * registration. Its later transactions begin after that one's decision, so they register every
+ * write.
  */
 final class TransactionRegistry {
   /** A Kafka client has one undecided transaction at a time. */
@@ -52,13 +57,17 @@ final class TransactionRegistry {
     return registrationsByProducerId.isEmpty();
   }
 
-  /** Returns whether the producer's open epoch has registered every write since it opened. */
+  /** Returns whether the producer's open epoch registers each transaction that has a write. */
   boolean isTracked(long producerId) {
     return registrationsByProducerId.containsKey(producerId);
   }
 
   List<TransactionRegistration> getRegistrations(long producerId) {
     return Objects.requireNonNullElse(registrationsByProducerId.get(producerId), List.of());
+  }
+
+  Iterable<TransactionRegistration> getAllRegistrations() {
+    return Iterables.concat(List.copyOf(registrationsByProducerId.values()));
   }
 
   @Nullable TransactionRegistration findRegistration(TransactionId id) {
@@ -75,14 +84,13 @@ final class TransactionRegistry {
     return registration != null && registration.hasWrites();
   }
 
-  /** Returns whether {@code added} belongs to a tracked epoch, and states anything new. */
+  /** Returns whether {@code added} states anything new. */
   boolean lacksRegistration(TransactionRegistration added) {
     TransactionRegistration known = findRegistration(added.transactionId());
     return known == null
-        ? isTracked(added.transactionId().producerId())
-        : (added.hasWrites() && !known.hasWrites())
-            || Arrays.stream(added.groupIds())
-                .anyMatch(groupId -> Arrays.binarySearch(known.groupIds(), groupId) < 0);
+        || (added.hasWrites() && !known.hasWrites())
+        || Arrays.stream(added.groupIds())
+            .anyMatch(groupId -> Arrays.binarySearch(known.groupIds(), groupId) < 0);
   }
 
   /** Returns why no further registration of {@code id} may be logged, or NONE. */
@@ -121,14 +129,18 @@ final class TransactionRegistry {
     registrationsByProducerId.remove(producerId);
   }
 
-  /** Requires a tracked epoch. */
+  /** Tracks an untracked epoch, whose current transaction may have unregistered writes. */
   void addRegistration(TransactionRegistration added) {
     TransactionId id = added.transactionId();
+    boolean wasUntracked = !isTracked(id.producerId());
+    if (wasUntracked) {
+      trackEpoch(id.producerId());
+    }
     TransactionRegistration known = Objects.requireNonNullElse(findRegistration(id), added);
     TransactionRegistration merged =
         new TransactionRegistration(
             id,
-            known.hasWrites() || added.hasWrites(),
+            wasUntracked || known.hasWrites() || added.hasWrites(),
             Arrays.stream(Ints.concat(known.groupIds(), added.groupIds()))
                 .sorted()
                 .distinct()

@@ -100,7 +100,7 @@ sealed interface TransactionRequest {
     }
   }
 
-  /** Logs {@code registration} if its epoch is tracked and its transaction is undecided. */
+  /** Logs {@code registration} if its epoch can be tracked and its transaction is undecided. */
   record Register(Requester requester, TransactionRegistration registration)
       implements TransactionRequest {
     @Override

@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.ClusterClient;
+import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
+import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
+import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.KeyValueStore;
@@ -67,6 +74,56 @@ class KafkaEpochTest extends CoordinatorFixture {
     assertThat(cluster.runCall(broker, caller -> caller.commitTransaction(id, null)).decision())
         .isNull();
     assertThat(getStatus(id).decision()).isNull();
+  }
+
+  @Test
+  void tracksAnEpochFromItsFirstRegistration() {
+    TransactionId id = createId(HOME_SHARD, 0);
+    ClientHost broker =
+        sendFromBroker(
+            new RegisterTransaction(
+                1, new TransactionRegistration(id, /* hasWrites= */ false, new int[0], 1_000)));
+
+    assertThat(isUnused(id)).isFalse();
+    assertThat(cluster.runCall(broker, caller -> caller.commitTransaction(id, null)).decision())
+        .as("a transaction that may have unregistered writes")
+        .isInstanceOf(Decision.Commit.class);
+    assertThat(isUnused(createId(HOME_SHARD, 1))).isTrue();
+  }
+
+  @Test
+  void tracksAnEpochFromItsFirstCommitOfProtocolV1() {
+    sendFromBroker(new CommitEvenIfEmpty(createId(HOME_SHARD, 0)));
+
+    assertThat(getStatus(createId(HOME_SHARD, 0)).decision()).isInstanceOf(Decision.Commit.class);
+    assertThat(isUnused(createId(HOME_SHARD, 1))).isTrue();
+  }
+
+  @Test
+  void keepsAnIdleEpochOfAnEarlierRelease() throws IOException {
+    OpenProducerResponse earlier = openKafkaProducer(transactionalIds.next());
+    OpenProducerResponse current = openKafkaProducer(transactionalIds.next());
+    awaitSnapshots();
+    storeIssuedEpochs(new EpochId(earlier.producerId(), earlier.epoch()));
+
+    simulator.runFor(IDLE_TIMEOUT.multipliedBy(2));
+
+    checkFenced(current);
+    assertThat(commitTransaction(createId(earlier, SHARD, 0), null).isCommitted()).isTrue();
+  }
+
+  private boolean isUnused(TransactionId id) {
+    return sendFromBroker(new GetTransactionUsage(1, id))
+        .getReceived(TransactionUsage.class)
+        .get(0)
+        .isUnused();
+  }
+
+  private ClientHost sendFromBroker(Message message) {
+    ClientHost broker = cluster.startClient(ClusterClient.Role.NODE);
+    cluster.sendMessages(broker, cluster.waitForLeader(HOME_SHARD), HOME_SHARD, message);
+    simulator.runFor(Duration.ofSeconds(1));
+    return broker;
   }
 
   private void checkFenced(OpenProducerResponse owner) {

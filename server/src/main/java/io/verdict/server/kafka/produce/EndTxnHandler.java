@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * retriable error. See journal/kafka-protocol.md.
  *
  * <p>Version 4 comes from a Java process that ends another one's transaction, as Flink does at
- * recovery, and so has no records to overtake.
+ * recovery, and so has no records to overtake. {@link ResumptionState} recognizes its later
+ * requests.
  */
 final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   private static final int RESUMING_VERSION = 4;
@@ -59,7 +60,7 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   @Override
   public void handleRequest(KafkaRequest request, EndTxnRequestData data) {
     if (request.getVersion() < RESUMING_VERSION
-        || (isResumed(request) && request.getConnection().isLibrdkafka())) {
+        || (hasResumingVersion(request) && request.getConnection().isLibrdkafka())) {
       protocolV1.endTransaction(request, data);
     } else if (!CoordinatorRequests.isCoordinator(loop)) {
       sendError(request, Errors.NOT_COORDINATOR);
@@ -77,11 +78,14 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
   /** Kafka Streams flushes before it commits, but not before it aborts. */
   private boolean mayOvertakeRecords(KafkaRequest request, EndTxnRequestData data) {
     return loop.node.isEndTxnRetryRequired()
-        && !isResumed(request)
+        && !hasResumingVersion(request)
         && !(data.committed() && request.isFromKafkaStreams());
   }
 
   private void decideTransaction(KafkaRequest request, EndTxnRequestData data) {
+    if (hasResumingVersion(request)) {
+      ResumptionState.getState(request).recordResumption();
+    }
     TransactionId id =
         KafkaProducerId.decodeId(data.producerId())
             .toTransactionId(data.producerEpoch(), loop.shards.getShardCount());
@@ -109,7 +113,8 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
       sendError(request, CoordinatorRequests.convertFailure(status));
     } else if (decision.isCommitted() && !data.committed()) {
       sendError(request, Errors.INVALID_TXN_STATE);
-    } else if (isResumed(request)) {
+    } else if (hasResumingVersion(request)
+        || (isResumed(request, data) && decision.isCommitted() != data.committed())) {
       reportOutcome(request, data, decision);
     } else if (decision.isAbortedFor(AbortReason.FENCED)) {
       reopenClosedEpoch(request, data);
@@ -124,14 +129,18 @@ final class EndTxnHandler implements ApiHandler<EndTxnRequestData> {
 
   /** A producer can abort and write its records again, but a process that resumes cannot. */
   private void handleDeletedTopic(KafkaRequest request, EndTxnRequestData data, TransactionId id) {
-    if (isResumed(request)) {
+    if (isResumed(request, data)) {
       loop.shards.commitRemainingPartitions(id, status -> handleStatus(request, data, status));
     } else {
       sendError(request, Errors.TRANSACTION_ABORTABLE);
     }
   }
 
-  private static boolean isResumed(KafkaRequest request) {
+  private static boolean isResumed(KafkaRequest request, EndTxnRequestData data) {
+    return ResumptionState.getState(request).isResumed(data.transactionalId());
+  }
+
+  private static boolean hasResumingVersion(KafkaRequest request) {
     return request.getVersion() == RESUMING_VERSION;
   }
 

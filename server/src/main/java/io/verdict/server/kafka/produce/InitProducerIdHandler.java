@@ -35,6 +35,7 @@ final class InitProducerIdHandler implements ApiHandler<InitProducerIdRequestDat
   @Override
   public void handleRequest(KafkaRequest request, InitProducerIdRequestData data) {
     String transactionalId = data.transactionalId();
+    ResumptionState.getState(request).recordInitialization(transactionalId);
     int timeoutMillis = data.transactionTimeoutMs();
     int timeoutSeconds = IntMath.divide(timeoutMillis, 1_000, RoundingMode.CEILING);
     if (transactionalId == null) {
