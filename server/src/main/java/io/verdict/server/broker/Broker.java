@@ -81,6 +81,7 @@ public final class Broker {
             monitor,
             deferrals,
             new CompactionQueue(loop, compactionWorker),
+            new SearchQueue(loop),
             this::queueChange,
             leadersWithMarkers::add);
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);

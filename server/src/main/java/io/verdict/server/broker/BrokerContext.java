@@ -17,6 +17,7 @@ record BrokerContext(
     TransactionMonitor monitor,
     DeferralScheduler deferrals,
     CompactionQueue compactions,
+    SearchQueue searches,
     Consumer<Partition> changeSink,
     Consumer<PartitionLeader> markerSink) {
   TransactionTiming getTiming() {

@@ -57,7 +57,7 @@ public final class Partition {
     this.replica = replica;
     this.state = new PartitionState(new byte[0], 0, 0);
     this.segmentHeads = new SegmentHeads(replica);
-    this.reader = new PartitionReader(this, replica, segmentHeads);
+    this.reader = new PartitionReader(this, replica, segmentHeads, context.searches());
     this.writeFinder = new WriteFinder(context.loop(), this, context.config().maxPendingWrites());
     this.retention = new Retention(context, this, replica, segmentHeads);
     this.idempotentExpiration = new IdempotentExpiration(context.config());

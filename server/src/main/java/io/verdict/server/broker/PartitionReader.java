@@ -23,6 +23,7 @@ public final class PartitionReader {
   private static final int SCAN_READ_BYTES = 256 << 10;
 
   final CompactedReader compactedReader;
+  final SearchQueue searches;
 
   private final Partition partition;
   private final Replica replica;
@@ -39,7 +40,9 @@ public final class PartitionReader {
     }
   }
 
-  PartitionReader(Partition partition, Replica replica, SegmentHeads segmentHeads) {
+  PartitionReader(
+      Partition partition, Replica replica, SegmentHeads segmentHeads, SearchQueue searches) {
+    this.searches = searches;
     this.partition = partition;
     this.replica = replica;
     this.segmentHeads = segmentHeads;
@@ -84,6 +87,18 @@ public final class PartitionReader {
    */
   public void findOffsetByTimestamp(
       long timestamp, long endOffset, Consumer<TimestampOffset> callback) {
+    searches.addSearch(
+        onEnd ->
+            searchTimestamp(
+                timestamp,
+                endOffset,
+                found -> {
+                  onEnd.run();
+                  callback.accept(found);
+                }));
+  }
+
+  private void searchTimestamp(long timestamp, long endOffset, Consumer<TimestampOffset> callback) {
     if (partition.isDeleted()) {
       callback.accept(TimestampOffset.createAbsent(Status.UNAVAILABLE));
       return;

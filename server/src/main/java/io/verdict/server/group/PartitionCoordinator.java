@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * Runs Kafka's group state machine for one led partition of the offsets topic, on its event loop.
  *
  * <p>Records are applied when they are appended, and every response waits until all earlier appends
- * are committed. Nothing is rolled back: when an append fails, the coordinator closes and a new one
- * loads the committed state.
+ * are committed. No record is rolled back: when an append fails, the coordinator closes and a new
+ * one loads the committed state.
  */
 final class PartitionCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionCoordinator.class);
@@ -412,6 +412,8 @@ final class PartitionCoordinator {
     CoordinatorResult<T, CoordinatorRecord> result = null;
     List<CoordinatorRecord> records;
     List<byte[]> batches;
+    long epoch = ++lastSnapshotEpoch;
+    snapshots.idempotentCreateSnapshot(epoch);
     try {
       result = operation.generateRecords(groups);
       result.records().forEach(record -> OffsetOrigins.addOrigin(record, topics));
@@ -424,6 +426,10 @@ final class PartitionCoordinator {
       if (Errors.forException(e) == Errors.UNKNOWN_SERVER_ERROR) {
         LOG.warn("A group operation failed on groupId={}", partition.getGroupId(), e);
       }
+      if (result == null || result.replayRecords()) {
+        // An offset commit creates its group in memory before it returns any record.
+        snapshots.revertToSnapshot(epoch);
+      }
       if (result != null && result.appendFuture() != null) {
         result.appendFuture().completeExceptionally(e);
       }
@@ -433,6 +439,8 @@ final class PartitionCoordinator {
       }
       sendAfterCommit(reply.errorFactory().apply(ApiError.fromThrowable(e)), reply);
       return;
+    } finally {
+      snapshots.deleteSnapshot(epoch);
     }
     if (result.replayRecords()) {
       applyRecords(transactionId, records);

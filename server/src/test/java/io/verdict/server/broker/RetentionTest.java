@@ -237,6 +237,28 @@ class RetentionTest {
   }
 
   @Test
+  void boundsConcurrentSearchesByTimestamp() {
+    BrokerFixture fixture = new BrokerFixture();
+    new ScriptedProducer(fixture, 7, 0).commitValues("a");
+    fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 1);
+    List<TimestampOffset> results = new ArrayList<>();
+
+    int waitingCount =
+        fixture.<Integer>callLeader(
+            callback -> {
+              PartitionReader reader = fixture.getLeader().getReader();
+              for (int index = 0; index < 100; index++) {
+                reader.findOffsetByTimestamp(0, results::add);
+              }
+              callback.accept(reader.searches.getWaitingCount());
+            });
+    fixture.runUntil(() -> results.size() == 100);
+
+    assertThat(waitingCount).isGreaterThanOrEqualTo(90);
+    assertThat(results).allMatch(result -> result.offset() == 0);
+  }
+
+  @Test
   void findsEndOffsetOfLeaderEpoch() {
     BrokerFixture fixture = new BrokerFixture();
     ScriptedProducer producer = new ScriptedProducer(fixture, 7, 0);

@@ -35,6 +35,8 @@ import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -184,6 +186,15 @@ class GroupLimitsTest {
         .containsOnly(Errors.NONE, Errors.POLICY_VIOLATION);
 
     assertThat(getKeyedLog().getStableSize().sizeBytes()).isLessThan(32 << 20);
+    String refusedId = "\0" + GROUP; // It has the same hash code, and so the same partition.
+    assertThat(commitOffsets(refusedId, "€".repeat(4_096))).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(
+            fixture
+                .callCoordinator(new ListGroupsRequestData(), 5, ListGroupsResponseData::errorCode)
+                .groups())
+        .extracting(group -> group.groupId())
+        .contains(GROUP)
+        .doesNotContain(refusedId);
     assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "short")))
         .isEqualTo(Errors.NONE);
   }
