@@ -6,3 +6,4 @@
 - **Fix:** such reads of a shard or the metadata log bypass the limit. Those of partitions stay limited, since thousands can be urgent at once.
 - **Cost:** the transfer itself remains: a backlog that disks and network cannot move in 10 s still delays answers.
 - **Test:** `LaggingQuorumTest.catchUpOfAShardQuorumIgnoresTheRateLimit`.
+- **Still open:** `SlowRecoveryTest.resolvesInTimeWithALargeControllerBacklog`, expected to fail, shows that cost: 30 s at a limited transfer rate. An abort is final only once a majority stores it, and a log has no gaps, so no change was tried.

@@ -8,4 +8,5 @@ opens its key stores, which takes seconds on a saturated machine.
 **Not fixed.** Binding the port after the check would make nodes that start together wait for each other. Starting the components before the check would run a disk that may be rolled back.
 Neither would answer sooner after the restart. No change was tried, and the run was not repeated.
 
-There is no deterministic test: the simulator does not model a JVM's start. Every seed checks the protocol's share, by resolving within 10 s of restarting a bare majority.
+**Test.** `SlowRecoveryTest.resolvesInTimeAfterALongStartup`, expected to fail, models the JVM's start as a pause of 11 s between listening and serving, so it cannot measure a faster start.
+With a pause of 7 s the resolution is in time: the 3.9 s were not reproduced. Every seed checks the protocol's share, by resolving within 10 s of restarting a bare majority.

@@ -5,4 +5,7 @@ Commit calls are answered in time, but an open transaction can hold back its rea
 
 **Cause.** The wiped broker may not vote, so a commit needs the lagging voter, which must first copy what it lacks. That part is inherent. The controllers also appoint the wiped broker in turn, which costs further time.
 
-**Not fixed,** and nothing further was tried. There is no deterministic test yet: the delay depends on the copy rate of saturated brokers, which the simulator does not model.
+**Not fixed,** and no change was tried. A new leader that served before a majority held its log could show records that are lost later.
+
+**Test.** `SlowRecoveryTest.unblocksReadersInTimeDuringARebuildWithALargeBacklog`, expected to fail, limits the transfer rate. It also restarts the leader:
+one that kept its term released its readers at the timeout, without the lagging voter.

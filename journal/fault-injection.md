@@ -48,7 +48,7 @@ queues found the same mistake, of counting readable bytes instead of memory, twi
 | A partial native or Kafka frame | one byte kept a buffer of megabytes | charged at half its capacity or more |
 
 `FaultyChannelTest` and `NettyNetworkTest` check the first three by allocated memory, and the last only by its formula.
-All clients share one budget. A connection between nodes has its own limit of 64 MiB, and there is none for their sum.
+All clients share one budget. A connection between nodes has its own limit of 64 MiB, and their sum [got one later](bug-unbounded-node-send-buffers.md).
 
 ## Degraded nodes and producers
 

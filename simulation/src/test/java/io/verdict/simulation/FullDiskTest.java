@@ -5,18 +5,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.transaction.Shards;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 /** Disks whose free space is below the reserve, on whole clusters. All times are simulated. */
 class FullDiskTest {
   private static final long USABLE_BYTES = 64 << 20;
+  private static final String TRANSACTIONAL_ID = "checkout";
+  private static final TopicPartition PARTITION = new TopicPartition(Topics.PERMANENT.get(0), 0);
 
   private final Scenario scenario = Scenario.startCluster(3, 3, 3);
   private final SimulatedProducer producer = scenario.openProducer();
@@ -88,6 +100,92 @@ class FullDiskTest {
     assertThatThrownBy(opening::join).hasMessageContaining("free disk space");
     assertThat(outcome.join()).isInstanceOf(Committed.class);
     assertRecovery();
+  }
+
+  @Test
+  void fullControllerMajorityRefusesAKafkaTransactionsFirstWrite() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    InitProducerIdResponseData epoch = client.initializeProducer(TRANSACTIONAL_ID);
+    fillDisks(scenario.cluster.controllers.subList(0, 2));
+    scenario.runFor(Duration.ofSeconds(1));
+    long startNanos = scenario.context.getNowNanos();
+
+    assertThat(sendBatch(client, epoch)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+    assertThat(client.endTransaction(TRANSACTIONAL_ID, epoch, /* isCommit= */ false))
+        .isEqualTo(Errors.NONE);
+    assertThat(Duration.ofNanos(scenario.context.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
+
+    scenario.cluster.nodes.forEach(node -> node.disk.clearFaults());
+    scenario.runFor(Duration.ofMillis(1_500));
+    epoch.setProducerEpoch((short) (epoch.producerEpoch() + 1));
+    assertThat(sendBatch(client, epoch)).isEqualTo(Errors.NONE);
+    assertThat(client.endTransaction(TRANSACTIONAL_ID, epoch, /* isCommit= */ true))
+        .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void fullBrokerMajorityRefusesAKafkaTransactionsWrite() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    InitProducerIdResponseData epoch = client.initializeProducer(TRANSACTIONAL_ID);
+    fillDisks(scenario.cluster.brokers.subList(0, 2));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(sendBatch(client, epoch)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  /** A two-phase producer such as Flink cannot write the acknowledged records again. */
+  @Test
+  void kafkaTransactionWithAcknowledgedWritesCommitsWhenSpaceReturns() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    InitProducerIdResponseData epoch = client.initializeProducer(TRANSACTIONAL_ID);
+    assertThat(sendBatch(client, epoch)).isEqualTo(Errors.NONE);
+    fillDisks(scenario.cluster.controllers.subList(0, 2));
+    scenario.runFor(Duration.ofSeconds(1));
+
+    var commit =
+        new EndTxnRequestData()
+            .setTransactionalId(TRANSACTIONAL_ID)
+            .setProducerId(epoch.producerId())
+            .setProducerEpoch(epoch.producerEpoch())
+            .setCommitted(true);
+    for (int count = 0; count < 2; count++) {
+      assertThat(client.callNode(scenario.cluster.brokers.get(0), commit).exception())
+          .isInstanceOf(RetriableException.class);
+    }
+
+    scenario.cluster.nodes.forEach(node -> node.disk.clearFaults());
+    scenario.runFor(Duration.ofMillis(1_500));
+    assertThat(client.endTransaction(TRANSACTIONAL_ID, epoch, /* isCommit= */ true))
+        .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void fullControllerMinorityFailsNoKafkaTransaction() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    InitProducerIdResponseData epoch = client.initializeProducer(TRANSACTIONAL_ID);
+    int shard = Shards.getHomeShard(TRANSACTIONAL_ID, scenario.cluster.plan.shardCount());
+    fillDisks(List.of(scenario.cluster.findLeader(GroupIds.getShardGroupId(shard))));
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(sendBatch(client, epoch)).isEqualTo(Errors.NONE);
+      assertThat(client.endTransaction(TRANSACTIONAL_ID, epoch, /* isCommit= */ true))
+          .isEqualTo(Errors.NONE);
+      epoch.setProducerEpoch((short) (epoch.producerEpoch() + 1));
+      scenario.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  private static Errors sendBatch(BlockingKafkaClient client, InitProducerIdResponseData epoch) {
+    MemoryRecords records =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            epoch.producerId(),
+            epoch.producerEpoch(),
+            0,
+            new SimpleRecord(Topics.createValue(0, 0, 0)));
+    return client.callLeader(
+        PARTITION, KafkaRequests.createProduce(TRANSACTIONAL_ID, PARTITION, records));
   }
 
   private void assertRecovery() {

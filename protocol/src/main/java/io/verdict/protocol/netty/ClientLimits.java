@@ -2,17 +2,21 @@ package io.verdict.protocol.netty;
 
 import io.netty.channel.Channel;
 import io.verdict.protocol.net.Network;
+import io.verdict.protocol.net.TransportRules;
 import io.verdict.protocol.transaction.Limits;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds what a node's clients occupy together. Other nodes are exempt, so that clients at the
- * limit cannot displace replication. It is thread-safe.
+ * Bounds what a node's clients occupy together. Other nodes are exempt, and their unsent bytes have
+ * a separate total, so that clients at the limit cannot displace replication. It is thread-safe.
  */
 public final class ClientLimits {
   /** What a native connection may buffer without being charged. */
   static final int UNCHARGED_BYTES = 16 << 10;
+
+  /** The uncharged unsent bytes of a connection to a node, which cover ordinary flow control. */
+  static final int UNCHARGED_NODE_BYTES = 2 * TransportRules.HIGH_WATERMARK_BYTES;
 
   /** A write of the largest batch. */
   private static final int MAX_FRAME_BYTES = Limits.MAX_BATCH_BYTES + 1024;
@@ -27,12 +31,14 @@ public final class ClientLimits {
   private final AtomicInteger socketCount = new AtomicInteger();
   private final AtomicInteger handshakeCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
+  private final AtomicLong unsentNodeBytes = new AtomicLong();
 
   /**
    * Creates the limits of one node.
    *
    * @param maxConnections of native and Kafka clients; separately, of unfinished handshakes
-   * @param maxBufferedBytes of native clients' partial frames and unsent responses
+   * @param maxBufferedBytes of native clients' partial frames and unsent responses; separately, of
+   *     unsent messages to nodes
    * @param descriptorLimit of the process. Clients get three quarters of it, and all accepted
    *     sockets seven eighths, because a node that cannot open a file halts
    */
@@ -96,6 +102,12 @@ public final class ClientLimits {
   /** Changes the charged total, and returns false if it grew and now exceeds the limit. */
   boolean chargeBytes(long byteDelta) {
     return bufferedBytes.addAndGet(byteDelta) <= maxBufferedBytes || byteDelta <= 0;
+  }
+
+  /** As {@link #chargeBytes}, for connections to nodes. One alone never exceeds the limit. */
+  boolean chargeNodeBytes(long byteDelta) {
+    long maxBytes = Math.max(maxBufferedBytes, TransportRules.MAX_UNSENT_BYTES);
+    return unsentNodeBytes.addAndGet(byteDelta) <= maxBytes || byteDelta <= 0;
   }
 
   String describeConnectionLimit() {

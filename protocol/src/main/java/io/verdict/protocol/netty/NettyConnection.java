@@ -356,25 +356,34 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
-  /** Charges a client's buffers to the node's limit, and closes it if they grow beyond that. */
+  /** Charges the buffers to the node's limit, and closes the connection if they grow beyond it. */
   private void chargeBuffers() {
-    if (clientLimits == null) {
+    if (peer == null) {
       return;
     }
-    long byteCount =
-        closed
-            ? 0
-            : Math.max(
-                0,
-                RetainedBuffers.getChargedBytes(internalBuffer())
-                    + getUnsentBytes()
-                    - ClientLimits.UNCHARGED_BYTES);
+    long byteCount = closed ? 0 : Math.max(0, getChargeableBytes());
     long byteDelta = byteCount - chargedBytes;
-    chargedBytes = byteCount;
-    if (byteDelta != 0 && !clientLimits.chargeBytes(byteDelta)) {
-      REFUSALS.logEvent(() -> "Closing " + this + ": the buffers for clients are full");
-      abort(CloseReason.LOST, "The node's buffers for clients are full");
+    if (byteDelta == 0) {
+      return;
     }
+    chargedBytes = byteCount;
+    boolean isWithinLimit =
+        clientLimits == null
+            ? loop.network.getClientLimits().chargeNodeBytes(byteDelta)
+            : clientLimits.chargeBytes(byteDelta);
+    if (!isWithinLimit) {
+      String peerKind = clientLimits == null ? "nodes" : "clients";
+      REFUSALS.logEvent(() -> "Closing " + this + ": the buffers for " + peerKind + " are full");
+      abort(CloseReason.LOST, "The node's buffers for " + peerKind + " are full");
+    }
+  }
+
+  private long getChargeableBytes() {
+    return clientLimits == null
+        ? getUnsentBytes() - ClientLimits.UNCHARGED_NODE_BYTES
+        : RetainedBuffers.getChargedBytes(internalBuffer())
+            + getUnsentBytes()
+            - ClientLimits.UNCHARGED_BYTES;
   }
 
   private void completeHandshake(Peer remotePeer) {

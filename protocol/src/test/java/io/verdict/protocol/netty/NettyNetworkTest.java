@@ -356,6 +356,47 @@ class NettyNetworkTest {
   }
 
   @Test
+  void boundsTheSumOfUnsentBytesToNodes() throws Exception {
+    client.setClientLimits(new ClientLimits(10, TransportRules.MAX_UNSENT_BYTES, 1_000));
+    serverHandler.echoing = false;
+    int messageCount = 56;
+    Write write = createWrite(new byte[1 << 20]);
+    // The second iteration needs the charges of a closed and a drained connection to be released.
+    for (int iteration = 0; iteration < 2; iteration++) {
+      List<Connection> connections = List.of(connectAndSend(0), connectAndSend(0));
+      clientHandler.peers.take();
+      clientHandler.peers.take();
+      CompletableFuture<Void> resumeSignal = new CompletableFuture<>();
+      CompletableFuture<Void> blockedSignal = new CompletableFuture<>();
+      server
+          .getLoops()
+          .get(0)
+          .execute(
+              () -> {
+                blockedSignal.complete(null);
+                resumeSignal.join();
+              });
+      blockedSignal.join();
+      try {
+        for (Connection connection : connections) {
+          for (int count = 0;
+              count < messageCount && callOnLoop(clientLoop, connection::isOpen);
+              count++) {
+            clientLoop.execute(() -> connection.send(write));
+          }
+        }
+        assertThat(clientHandler.closeReasons.poll(10, SECONDS)).isEqualTo(CloseReason.LOST);
+        assertThat(callOnLoop(clientLoop, connections.get(0)::isOpen)).isTrue();
+      } finally {
+        resumeSignal.complete(null);
+      }
+      for (int count = 0; count < messageCount; count++) {
+        assertThat(serverHandler.messages.take()).isInstanceOf(Write.class);
+      }
+    }
+  }
+
+  @Test
   void retainsAtMostTwiceTheUnsentBytesOfSmallMessages() throws Exception {
     List<ByteBuf> unsentBuffers = new ArrayList<>();
     client.setChannelInterceptor(

@@ -148,7 +148,9 @@ final class TransactionalOffsetHandler {
     shards.registerTransaction(
         new TransactionRegistration(id, /* hasWrites= */ false, groupIds, timeoutMillis),
         error -> {
-          if (error == ErrorCode.NO_QUORUM || error == ErrorCode.OVERLOADED) {
+          if (error == ErrorCode.DISK_FULL) {
+            sendError(request, data, Errors.TRANSACTION_ABORTABLE);
+          } else if (error == ErrorCode.NO_QUORUM || error == ErrorCode.OVERLOADED) {
             sendError(request, data, Errors.COORDINATOR_NOT_AVAILABLE);
           } else {
             sendResponse(request, response);

@@ -301,7 +301,10 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           convertUnavailability(owner, groupId, write.waitsForQuorum(), error);
       case UNKNOWN_TOPIC -> new Result(Errors.UNKNOWN_TOPIC_OR_PARTITION, null);
       case OVERLOADED -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The partition is overloaded");
-      case DISK_FULL -> new Result(Errors.NOT_ENOUGH_REPLICAS, "The leader's disk is full");
+      case DISK_FULL ->
+          new Result(
+              write.waitsForQuorum() ? Errors.NOT_ENOUGH_REPLICAS : Errors.TRANSACTION_ABORTABLE,
+              "DISK_FULL: the partition or the state log has no majority with free disk space");
       case LIMIT_EXCEEDED -> convertExceededLimit(owner.getPartition(groupId), batch);
       case NOT_AUTHORIZED ->
           new Result(

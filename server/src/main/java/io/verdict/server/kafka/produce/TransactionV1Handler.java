@@ -122,7 +122,9 @@ final class TransactionV1Handler {
             KafkaProducerId.decodeId(kafkaProducerId).getTimeoutMillis()),
         error ->
             reply.accept(
-                error == ErrorCode.NO_QUORUM ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.NONE));
+                error == ErrorCode.NO_QUORUM || error == ErrorCode.DISK_FULL
+                    ? Errors.COORDINATOR_NOT_AVAILABLE
+                    : Errors.NONE));
   }
 
   void endTransaction(KafkaRequest request, EndTxnRequestData data) {

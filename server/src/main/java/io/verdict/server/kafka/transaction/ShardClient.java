@@ -100,7 +100,8 @@ public final class ShardClient {
         (connection, response) ->
             handleResponse(
                 new RequestKey(RegistrationResult.class, response.requestId()),
-                response.error(),
+                // DISK_FULL completes the request, so that the caller can refuse the transaction.
+                response.error() == ErrorCode.DISK_FULL ? ErrorCode.NONE : response.error(),
                 response));
     dispatcher.register(
         TransactionUsage.class,
@@ -189,7 +190,10 @@ public final class ShardClient {
                     : ErrorCode.NO_QUORUM));
   }
 
-  /** Extends an epoch's idle timeout by 7 days. Reports as {@link #registerTransaction} does. */
+  /**
+   * Extends an epoch's idle timeout by 7 days. Reports as {@link #registerTransaction} does, but
+   * NO_QUORUM for DISK_FULL.
+   */
   public void extendIdleTimeout(KafkaProducerId producer, Consumer<ErrorCode> callback) {
     registerTransaction(
         new TransactionRegistration(
@@ -197,7 +201,7 @@ public final class ShardClient {
             /* hasWrites= */ false,
             NO_PARTICIPANTS,
             KafkaProducerId.MAX_TIMEOUT_MILLIS),
-        callback);
+        error -> callback.accept(error == ErrorCode.DISK_FULL ? ErrorCode.NO_QUORUM : error));
   }
 
   public void getTransactionUsage(TransactionId id, Consumer<@Nullable TransactionUsage> callback) {
