@@ -8,4 +8,4 @@ Commit calls are answered in time, but an open transaction can hold back its rea
 **Not fixed,** and no change was tried. A new leader that served before a majority held its log could show records that are lost later.
 
 **Test.** `SlowRecoveryTest.unblocksReadersInTimeDuringARebuildWithALargeBacklog`, expected to fail, limits the transfer rate. It also restarts the leader:
-one that kept its term released its readers at the timeout, without the lagging voter.
+one that kept its term advanced its last stable offset at the timeout, without the lagging voter.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Aborted;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.node.ComponentConfigs;
@@ -139,10 +140,14 @@ class SlowRecoveryTest {
 
   private void limitTransferRate() {
     scenario.simulation.setInterceptor(
-        (source, target, message) ->
-            message instanceof RaftMessage.Append append
-                ? append.entries().size() * TRANSFER_TIME_PER_ENTRY.toNanos()
-                : 0);
+        (source, target, message) -> getEntryCount(message) * TRANSFER_TIME_PER_ENTRY.toNanos());
+  }
+
+  private static int getEntryCount(Message message) {
+    if (message instanceof RaftMessage.Append append) {
+      return append.entries().size();
+    }
+    return message instanceof RaftMessage.FetchedEntries fetched ? fetched.entries().size() : 0;
   }
 
   private Duration measureResolution(CheckoutAttempt attempt) {
