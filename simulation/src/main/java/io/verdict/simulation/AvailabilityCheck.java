@@ -110,9 +110,12 @@ final class AvailabilityCheck {
     return attempt.checkout;
   }
 
-  /** A backlog takes time in proportion to its size, so the limit applies to each advance. */
+  /** A slow node delays each fetch of a backlog, so the limit then applies to each advance. */
   private void checkNewReader() {
     KafkaReader reader = simulation.kafka.startReader();
+    if (!failure.isSlowNode()) {
+      waitUntil("a new Kafka consumer reaches the end", () -> reader.hasReachedEnd(cluster));
+    }
     while (!reader.hasReachedEnd(cluster)) {
       var positions = reader.getLaggingPositions(cluster).entrySet();
       waitUntil(

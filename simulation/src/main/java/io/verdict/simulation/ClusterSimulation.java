@@ -2,7 +2,6 @@ package io.verdict.simulation;
 
 import com.google.common.base.Throwables;
 import io.verdict.protocol.ErrorCode;
-import io.verdict.server.broker.Partition;
 import io.verdict.testkit.history.CheckResult;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -12,11 +11,8 @@ import io.verdict.testkit.history.HistoryChecker;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -236,40 +232,27 @@ public final class ClusterSimulation {
   }
 
   private void waitUntilConverged() {
-    Map<Integer, Long> firstIndexesByGroupId = new HashMap<>();
-    context.waitUntil(
-        "all replicas are restored", READ_TIMEOUT, () -> hasConverged(firstIndexesByGroupId));
+    context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
   }
 
-  /**
-   * Returns whether every replica votes and has applied what its leader has. While a compaction
-   * keeps appending, each must instead have passed the highest applied index at the first
-   * comparison.
-   */
-  private boolean hasConverged(Map<Integer, Long> firstIndexesByGroupId) {
+  /** Returns whether every replica votes and has applied what its leader has. */
+  private boolean hasConverged() {
     cluster.startNodes();
     if (!cluster.isFullyReplicated()) {
       return false;
     }
     for (int groupId : cluster.getGroupIds()) {
-      LongSummaryStatistics indexes =
+      long appliedIndexCount =
           cluster.getHosts(groupId).stream()
               .map(node -> node.findReplica(groupId))
-              .mapToLong(replica -> replica == null ? -1 : replica.getAppliedIndex())
-              .summaryStatistics();
-      long firstIndex = firstIndexesByGroupId.computeIfAbsent(groupId, unused -> indexes.getMax());
-      if (indexes.getMin() < indexes.getMax()
-          && !(isCompacted(groupId) && indexes.getMin() > firstIndex)) {
+              .map(replica -> replica == null ? -1 : replica.getAppliedIndex())
+              .distinct()
+              .count();
+      if (appliedIndexCount > 1) {
         return false;
       }
     }
     return true;
-  }
-
-  private boolean isCompacted(int groupId) {
-    SimulatedNode leader = cluster.findLeader(groupId);
-    Partition partition = leader == null ? null : leader.findPartition(groupId);
-    return partition != null && partition.getTopicConfig().isCompacted();
   }
 
   /**

@@ -26,6 +26,12 @@ final class CompactionWorkload {
   private static final int CLIENT_COUNT = 4;
   private static final int KEYS_PER_CLIENT = 20;
   private static final int MAX_VALUE_BYTES = 300;
+  private static final int LARGE_VALUE_BYTES = 40_000;
+  private static final double LARGE_VALUE_PROBABILITY = 0.02;
+
+  /** Below this catch-up rate, a replica cannot copy large values as fast as they are compacted. */
+  private static final long LARGE_VALUE_BYTES_PER_SECOND = 1 << 20;
+
   private static final double TOMBSTONE_PROBABILITY = 0.3;
 
   private final RunContext context;
@@ -163,12 +169,17 @@ final class CompactionWorkload {
       byte[] value =
           context.drawEvent(TOMBSTONE_PROBABILITY)
               ? null
-              : ByteBuffer.allocate(context.random.nextInt(Integer.BYTES, MAX_VALUE_BYTES))
-                  .putInt(version)
-                  .array();
+              : ByteBuffer.allocate(drawValueSize()).putInt(version).array();
       records.add(new ProducerRecord<>(Topics.COMPACTED, Ints.toByteArray(key), value));
     }
     return records;
+  }
+
+  private int drawValueSize() {
+    return cluster.plan.components().raft().catchUpBytesPerSecond() >= LARGE_VALUE_BYTES_PER_SECOND
+            && context.drawEvent(LARGE_VALUE_PROBABILITY)
+        ? LARGE_VALUE_BYTES
+        : context.random.nextInt(Integer.BYTES, MAX_VALUE_BYTES);
   }
 
   private void resolveHandle(TransactionHandle handle, Consumer<Boolean> onOutcome) {

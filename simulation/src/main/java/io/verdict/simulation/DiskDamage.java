@@ -7,10 +7,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,7 @@ final class DiskDamage {
   private final RunContext context;
   private final SimulatedCluster cluster;
   private final Map<Integer, SimulatedNode.Backup> backupsByNodeId = new TreeMap<>();
-
-  /** For each backup, the other controllers that have not been damaged since it was taken. */
-  private final Map<Integer, List<SimulatedNode>> witnessesByNodeId = new TreeMap<>();
+  private final Set<Long> usedDirectoryIds = new HashSet<>();
 
   /** A corrupt segment stays a risk until it is read, so all later damage goes to its node. */
   private @Nullable SimulatedNode corruptNode;
@@ -42,6 +41,7 @@ final class DiskDamage {
   }
 
   private void checkRecovery() {
+    cluster.nodes.forEach(each -> usedDirectoryIds.add(each.getDirectoryId()));
     SimulatedNode node = cluster.damagedNode;
     if (node != null && node.isServing() && cluster.isFullyReplicated()) {
       context.writeTrace("%s has recovered from its damage", node);
@@ -57,17 +57,8 @@ final class DiskDamage {
     return target.isController() && cluster.controllers.size() == 1 ? null : target;
   }
 
-  /** Discards each backup whose last witness among the controllers is {@code node}. */
-  private void markDamaged(SimulatedNode node) {
-    cluster.damagedNode = node;
-    witnessesByNodeId.values().forEach(witnesses -> witnesses.remove(node));
-    backupsByNodeId
-        .keySet()
-        .removeIf(nodeId -> Objects.requireNonNull(witnessesByNodeId.get(nodeId)).isEmpty());
-  }
-
   void eraseDisk(SimulatedNode node) {
-    markDamaged(node);
+    cluster.damagedNode = node;
     node.eraseDisk();
   }
 
@@ -77,14 +68,17 @@ final class DiskDamage {
     if (backup == null) {
       backup = node.createBackup();
       backupsByNodeId.put(node.getNodeId(), backup);
-      List<SimulatedNode> witnesses = new ArrayList<>(cluster.controllers);
-      witnesses.remove(node);
-      witnessesByNodeId.put(node.getNodeId(), witnesses);
       context.simulator.runFor(context.drawDuration(1, 3_000));
     }
     SimulatedNode.Backup restoredBackup = backup;
+    Set<Long> earlierDirectoryIds = Set.copyOf(usedDirectoryIds);
     node.expectHalt("old copy");
     restartWithWitnesses(node, () -> node.restoreBackup(restoredBackup));
+    if (earlierDirectoryIds.contains(node.getDirectoryId())) {
+      // The rollback had no witness. Another backup may be one, and would then destroy the
+      // majority: see journal/bug-old-copy-discards-a-current-disk.md.
+      backupsByNodeId.clear();
+    }
   }
 
   /** Inverts a byte of a random file, or of segment heads. All other faults must have ended. */
@@ -162,7 +156,7 @@ final class DiskDamage {
   private void restartWithWitnesses(SimulatedNode node, Runnable damage) {
     waitUntilAllServe();
     context.simulator.runFor(WITNESS_DELAY);
-    markDamaged(node);
+    cluster.damagedNode = node;
     damage.run();
     waitUntilAllServe();
   }

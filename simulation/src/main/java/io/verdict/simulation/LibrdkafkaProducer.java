@@ -9,7 +9,6 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -108,16 +107,9 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
   }
 
   private void checkCommittedOffset(Runnable onCompletion) {
-    // As in Kafka, a request for all partitions omits one whose first offset is still pending.
-    var request = KafkaRequests.createOffsetFetch(groupId);
-    var topic =
-        new OffsetFetchRequestTopics()
-            .setName(Topics.PERMANENT.get(0))
-            .setPartitionIndexes(List.of(0));
-    request.groups().get(0).setTopics(List.of(topic));
     callCoordinator(
         CoordinatorType.GROUP,
-        request,
+        KafkaRequests.createOffsetFetch(groupId),
         (error, response) -> {
           long offset = KafkaRequests.getCommittedOffset(response);
           if (offset != committedOffset) {

@@ -62,6 +62,10 @@ final class PartialFailure {
     }
   }
 
+  boolean isSlowNode() {
+    return kind == Kind.SLOW_SENDER || kind == Kind.SLOW_PROCESS;
+  }
+
   void endFault() {
     context.writeTrace("the partial failure ends");
     network.healLinks();

@@ -34,6 +34,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What Kafka clients are told by a leader that no longer serves. Durations are simulated time. */
 class KafkaRedirectionTest {
@@ -54,6 +55,31 @@ class KafkaRedirectionTest {
             .orElseThrow();
     partition = scenario.cluster.getMetadata().getPartition(groupId);
     leader = scenario.cluster.findLeader(groupId);
+  }
+
+  @Test
+  void consumerWithAShortRequestTimeoutLeavesItsOnlyPausedBroker() {
+    assertDeliveryAfterPause(ofSeconds(4));
+  }
+
+  @Test
+  @ExpectedToFail("consumer-waits-for-paused-broker: no other broker has a request to answer")
+  void consumerWithTheDefaultRequestTimeoutLeavesItsOnlyPausedBroker() {
+    assertDeliveryAfterPause(ofSeconds(30));
+  }
+
+  private void assertDeliveryAfterPause(Duration requestTimeout) {
+    var client =
+        new KafkaProtocolClient(scenario.context, scenario.cluster, "consumer", /* isJava= */ true);
+    client.requestTimeout = requestTimeout;
+    KafkaReader reader = new KafkaReader(client, 1, List.of(getTopicPartition()));
+    scenario.runFor(ofSeconds(2));
+    leader.getProcess().pause();
+    scenario.runFor(ofSeconds(2));
+
+    long checkoutId = scenario.commitTransaction(scenario.openProducer()).checkout.id;
+
+    scenario.waitUntil(ofSeconds(10), () -> reader.countRecords(checkoutId) == 1);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founding, and empty and old disks, on whole nodes. */
 class NodeIdentityTest {
@@ -152,6 +153,45 @@ class NodeIdentityTest {
     assertThat(node.getDirectoryId()).isNotEqualTo(directoryId);
     assertThat(node.disk.listFiles()).anyMatch(path -> path.matches("suspect-\\w+/wal/.+"));
     scenario.checkPromises();
+  }
+
+  /** No current disk knows either copy, and the second copy has evidence against the first. */
+  @Test
+  @ExpectedToFail("old-copy-discards-a-current-disk: a replaced directory rejoins with its old id")
+  void keepsItsMajorityWhenCopiesOfTwoReplacedDisksReturn() {
+    Scenario scenario = Scenario.startClusterWithTinyStorage();
+    List<SimulatedNode> nodes = scenario.cluster.nodes;
+    SimulatedNode.Backup firstBackup = nodes.get(0).createBackup();
+    scenario.commitTransaction(scenario.openProducer());
+    scenario.runFor(Duration.ofSeconds(2));
+    SimulatedNode.Backup secondBackup = nodes.get(1).createBackup();
+    for (SimulatedNode node : nodes) {
+      node.eraseDisk();
+      commitAfterRebuild(scenario);
+    }
+
+    nodes.get(0).expectHalt("old copy");
+    nodes.get(0).restoreBackup(firstBackup);
+    commitAfterRebuild(scenario);
+    nodes.get(1).restoreBackup(secondBackup);
+    nodes.get(1).startProcess();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(nodes.get(0).isAlive()).as("%s", scenario.context.getCounters()).isTrue();
+    commitAfterRebuild(scenario);
+    scenario.checkPromises();
+  }
+
+  private static void commitAfterRebuild(Scenario scenario) {
+    scenario.waitUntil(
+        Duration.ofSeconds(20),
+        () -> {
+          scenario.cluster.startNodes();
+          return scenario.cluster.nodes.stream().allMatch(SimulatedNode::isServing)
+              && scenario.cluster.isFullyReplicated();
+        });
+    scenario.runFor(Duration.ofSeconds(3));
+    scenario.commitTransaction(scenario.openProducer());
   }
 
   private static void restartNode(Scenario scenario, SimulatedNode node) {

@@ -21,8 +21,7 @@ final class TimingChecks {
   private static final long ANSWER_LIMIT_MICROS = 10_000_000;
   private static final long RELEASE_LIMIT_MICROS = 15_000_000;
 
-  /** Evidence of a quorum lasts 2.4 s; a leader may take 0.6 s more to notice the loss. */
-  private static final long REFUSAL_START_LIMIT_MICROS = 3_000_000;
+  private static final long REFUSAL_START_LIMIT_MICROS = 2_400_000;
 
   /** "At once", with room for a garbage collection in the recorder. */
   private static final long REFUSAL_LIMIT_MICROS = 500_000;

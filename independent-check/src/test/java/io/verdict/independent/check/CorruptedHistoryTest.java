@@ -178,7 +178,7 @@ class CorruptedHistoryTest {
         createCase(history -> history.first.begin = 6.9, Violation.EXPIRED_COMMIT),
         createCase(history -> history.first.deliveryTime = 33.1, Violation.LATE_DELIVERY),
         createCase(
-            history -> history.addOutage(Outage.Kind.CONTROLLERS, 6.9, 12.5),
+            history -> history.addOutage(Outage.Kind.CONTROLLERS, 7.5, 12.5),
             Violation.MISSING_REFUSAL),
         createCase(
             history -> {

@@ -13,14 +13,20 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
@@ -176,6 +182,35 @@ final class PendingTransactions {
                     .anyMatch(key -> ((OffsetCommitKey) key).group().equals(consumerGroupId)))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Adds each partition with a pending offset that {@code group} lacks, as unstable. */
+  void addPendingPartitions(OffsetFetchResponseGroup group) {
+    Map<String, OffsetFetchResponseTopics> topicsByName = new LinkedHashMap<>();
+    Set<TopicPartition> listedPartitions = new HashSet<>();
+    for (OffsetFetchResponseTopics topic : group.topics()) {
+      topicsByName.put(topic.name(), topic);
+      for (OffsetFetchResponsePartitions partition : topic.partitions()) {
+        listedPartitions.add(new TopicPartition(topic.name(), partition.partitionIndex()));
+      }
+    }
+    for (PendingTransaction transaction : transactions.values()) {
+      for (ApiMessage message : transaction.latestOffsets().keySet()) {
+        OffsetCommitKey key = (OffsetCommitKey) message;
+        if (key.group().equals(group.groupId())
+            && listedPartitions.add(new TopicPartition(key.topic(), key.partition()))) {
+          topicsByName
+              .computeIfAbsent(key.topic(), name -> new OffsetFetchResponseTopics().setName(name))
+              .partitions()
+              .add(
+                  new OffsetFetchResponsePartitions()
+                      .setPartitionIndex(key.partition())
+                      .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
+                      .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code()));
+        }
+      }
+    }
+    group.setTopics(new ArrayList<>(topicsByName.values()));
   }
 
   /** Returns the transaction's alias if it was pending. */

@@ -12,6 +12,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -48,6 +50,47 @@ class TransactionalOffsetTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(commit ? 10 : 5);
     fixture.failOverCoordinator();
     assertThat(fixture.waitForStableOffset()).isEqualTo(commit ? 10 : 5);
+  }
+
+  @Test
+  void listsACommittedFirstOffsetWhoseMarkerLagsAsUnstable() {
+    KafkaTransaction transaction = writeOffset(openProducer(), 10);
+    fixture.withholdOutcomes(true);
+    fixture.endTransaction(transaction, /* commit= */ true);
+
+    CompletableFuture<OffsetFetchResponseData> response =
+        fixture.sendRequest(
+            fixture.findCoordinator(), GroupFixture.createFetch(true).setTopics(null), 7);
+
+    assertThat(fixture.awaitResult(response).topics())
+        .flatExtracting(topic -> topic.partitions())
+        .extracting(partition -> partition.errorCode())
+        .containsExactly(UNSTABLE);
+  }
+
+  @Test
+  @ExpectedToFail("dead-producer-keeps-offsets-pending: an offsets partition watches no producer")
+  void abortsTheOffsetsOfASilentNativeProducer() {
+    fixture.commitOffset(5);
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Transaction transaction = producer.beginTransaction();
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)),
+        createMetadata(Member.NONE));
+    SimulatedNetwork network = fixture.simulator.getNetwork();
+    network.setInterceptor(
+        (source, target, message) ->
+            target.equals("client") ? SimulatedNetwork.Interceptor.DROP : 0);
+    CompletableFuture<Outcome> outcome = producer.commitTransactionAsync(transaction);
+    fixture.simulator.runFor(Duration.ofMillis(200));
+    network.isolateHost("client");
+    assertThat(outcome).isNotDone();
+    assertThat(fixture.fetchOffset(true).errorCode()).isEqualTo(UNSTABLE);
+
+    fixture.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.fetchOffset(true).committedOffset()).isEqualTo(5);
   }
 
   /** The new member must not resume from the offset before the committed transaction. */

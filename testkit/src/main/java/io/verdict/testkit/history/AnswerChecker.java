@@ -36,9 +36,7 @@ final class AnswerChecker {
     }
     long startNanos = answer.callStartNanos();
     if (answer.call() == Call.COMMIT) {
-      if (!begin.api().isKafka()
-          && answer.timeNanos() - startNanos > TimeLimits.COMMIT_NANOS
-          && !hasOutageBeforeDeadline(begin, startNanos)) {
+      if (answer.timeNanos() > getDeadlineNanos(begin, startNanos)) {
         findings.addViolation(Violation.LATE_ANSWER, describeDuration(answer), answer);
       }
     } else if (answer.call() == Call.RESOLVE || answer.call() == Call.RESOLVE_KEY) {
@@ -65,7 +63,10 @@ final class AnswerChecker {
     }
     if (commitCall != null
         && attempt.producerAnswer == null
-        && !hasOutageBeforeDeadline(begin, commitCall.timeNanos())) {
+        && !facts.hasKill(
+            begin.producer(),
+            commitCall.timeNanos(),
+            getDeadlineNanos(begin, commitCall.timeNanos()))) {
       findings.addViolation(Violation.MISSING_ANSWER, "The call did not return", begin, commitCall);
     }
     if (!begin.api().isKafka()) {
@@ -101,11 +102,11 @@ final class AnswerChecker {
     }
   }
 
-  /** An outage that starts after a commit call's deadline does not excuse that call. */
-  private boolean hasOutageBeforeDeadline(Begin begin, long callStartNanos) {
-    long deadlineNanos =
-        begin.api().isKafka() ? Long.MAX_VALUE : callStartNanos + TimeLimits.COMMIT_NANOS;
-    return facts.hasOutage(begin.producer(), callStartNanos, deadlineNanos);
+  /** Returns the time at which a commit call has run for 10 s. A stock producer has no limit. */
+  private long getDeadlineNanos(Begin begin, long callStartNanos) {
+    return begin.api().isKafka()
+        ? Long.MAX_VALUE
+        : facts.addRunningTime(begin.producer(), callStartNanos, TimeLimits.COMMIT_NANOS);
   }
 
   private void checkRefusal(Attempt attempt) {

@@ -121,8 +121,9 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * A producer was paused until {@code endNanos}, or killed if both times are equal. Its calls that
-   * overlap the interval before their deadline need not return.
+   * A producer was paused until {@code endNanos}, or killed if both times are equal. A pause
+   * extends the deadline of a commit call by its duration. A call that is killed by then need not
+   * return.
    */
   record ProducerOutage(long timeNanos, long endNanos, int producer) implements Event {}
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * only read them.
  */
 final class RunFacts {
+  private static final Comparator<ProducerOutage> OUTAGE_ORDER =
+      Comparator.comparingLong(ProducerOutage::timeNanos)
+          .thenComparingLong(ProducerOutage::endNanos);
+
   private final long clockUncertaintyNanos;
   private final Map<Integer, Long> subscriptionTimes = new TreeMap<>();
   private final Map<Integer, List<ProducerOpen>> opensByTransactionalId = new TreeMap<>();
-  private final Map<Integer, List<ProducerOutage>> outagesByProducer = new HashMap<>();
+  private final Map<Integer, Set<ProducerOutage>> outagesByProducer = new HashMap<>();
   private final Set<Disruption> disruptions =
       new TreeSet<>(
           Comparator.comparingLong(Disruption::timeNanos).thenComparingLong(Disruption::endNanos));
@@ -43,7 +48,9 @@ final class RunFacts {
           .computeIfAbsent(open.transactionalId(), key -> new ArrayList<>())
           .add(open);
     } else if (event instanceof ProducerOutage outage) {
-      outagesByProducer.computeIfAbsent(outage.producer(), key -> new ArrayList<>()).add(outage);
+      outagesByProducer
+          .computeIfAbsent(outage.producer(), key -> new TreeSet<>(OUTAGE_ORDER))
+          .add(outage);
     } else if (event instanceof Disruption disruption) {
       disruptions.add(disruption);
     } else if (event instanceof QuorumLoss loss) {
@@ -79,12 +86,32 @@ final class RunFacts {
 
   /** Returns whether the producer may have been paused or killed within the interval. */
   boolean hasOutage(int producer, long startNanos, long endNanos) {
-    for (ProducerOutage outage : outagesByProducer.getOrDefault(producer, List.of())) {
-      if (!isBefore(outage.endNanos(), startNanos) && !isBefore(endNanos, outage.timeNanos())) {
-        return true;
+    return streamOutages(producer, startNanos, endNanos).findAny().isPresent();
+  }
+
+  /** Returns whether the producer may have been killed within the interval. */
+  boolean hasKill(int producer, long startNanos, long endNanos) {
+    return streamOutages(producer, startNanos, endNanos)
+        .anyMatch(outage -> outage.timeNanos() == outage.endNanos());
+  }
+
+  private Stream<ProducerOutage> streamOutages(int producer, long startNanos, long endNanos) {
+    return outagesByProducer.getOrDefault(producer, Set.of()).stream()
+        .filter(
+            outage ->
+                !isBefore(outage.endNanos(), startNanos)
+                    && !isBefore(endNanos, outage.timeNanos()));
+  }
+
+  /** Returns {@code startNanos} plus {@code durationNanos} in which the producer was not paused. */
+  long addRunningTime(int producer, long startNanos, long durationNanos) {
+    long endNanos = startNanos + durationNanos;
+    for (ProducerOutage outage : outagesByProducer.getOrDefault(producer, Set.of())) {
+      if (outage.timeNanos() <= endNanos && outage.endNanos() > startNanos) {
+        endNanos += outage.endNanos() - Math.max(outage.timeNanos(), startNanos);
       }
     }
-    return false;
+    return endNanos;
   }
 
   /** Returns whether the interval certainly has more than {@code limitNanos} without disruption. */

@@ -98,6 +98,21 @@ class HistoryCheckerTest {
             },
             Violation.LATE_ANSWER),
         new Scenario(
+            "the commit is later than its producer's pause explains",
+            fixture -> {
+              var attempt = fixture.begin().callCommit();
+              fixture.add(new ProducerOutage(fixture.advanceTime(), fixture.advanceSeconds(1), 0));
+              attempt.waitSeconds(11).answerCommit(ABORTED);
+            },
+            Violation.LATE_ANSWER),
+        new Scenario(
+            "the commit never returns after its producer's pause",
+            fixture -> {
+              fixture.begin().callCommit();
+              fixture.add(new ProducerOutage(fixture.advanceTime(), fixture.advanceSeconds(1), 0));
+            },
+            Violation.MISSING_ANSWER),
+        new Scenario(
             "aborted, then committed",
             fixture -> fixture.begin().commit(ABORTED).ask(STATUS, COMMITTED),
             Violation.CHANGED_ANSWER,
