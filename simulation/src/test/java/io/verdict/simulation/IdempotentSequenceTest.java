@@ -110,6 +110,15 @@ class IdempotentSequenceTest {
     assertThat(sendBatch(getLeader(), 1)).isEqualTo(expected);
   }
 
+  @Test
+  void refusesNullRecords() {
+    var request = KafkaRequests.createProduce(null, PARTITION, MemoryRecords.EMPTY);
+    request.topicData().iterator().next().partitionData().get(0).setRecords(null);
+
+    assertThat(client.callNode(getLeader(), request)).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+  }
+
   private void configureTopic(Map<String, String> settings) {
     scenario.performOperation(
         new AdminOperation.ConfigureTopic(PARTITION.topic(), settings, List.of()));

@@ -1,0 +1,52 @@
+# Tests that were changed after they failed
+
+A reviewer who wrote none of these changes restored each for 0.3.0, or compared it with its promise. [Earlier reviews](independent-check.md#review-of-changed-tests) cover other changes, and
+the simulator's queue limit has [its own account](bug-resolution-burst.md).
+
+## Restored
+
+| Change | Now |
+|---|---|
+| Any pause of a producer excused any delay of its commit call, or a missing answer | A pause extends the 10 s by its own duration, and only a kill excuses a missing answer. Two new cases of `HistoryCheckerTest` failed before |
+| The independent check allowed admissions for 3 s after a quorum's loss | It allows the documented 2.4 s. `CorruptedHistoryTest` has an admission after 2.5 s |
+| Independent runs counted a resolution's 10 s from the cluster's health, and two checked under 40 refusals | Repeated below. The time counts from when a controller majority accepts connections; `CorruptedHistoryTest` shows that unhealthy partitions excuse nothing |
+| A simulated OffsetFetch named its partition (e5c048a) | It asks for all again. The failure was [the server's](bug-offset-listing-omits-pending-offset.md), and is fixed |
+| Compacted partitions did not need equal applied indexes (e5c048a) | They do. A compaction without writers must end, so a failure like seed 40045705, one in 100,000, needs an examination. That seed was not replayed |
+| The planted bug `old-metadata-deletes-a-voter` was left uncaught | Its patch names a scripted test, which was seen to fail with it |
+
+## Restored in part
+
+| Change | Now | What remains excluded |
+|---|---|---|
+| Backups were discarded once their witnesses were damaged (seed 6428) | Such a copy is restored too | A second copy after an undetected one. That is an [open bug](bug-old-copy-discards-a-current-disk.md), with a test that is expected to fail |
+| A new consumer had 10 s per advance, not for its backlog | It has 10 s for the backlog in six of the eight kinds of failure | Slow nodes. Each fetch from one is delayed, so no fixed time covers every backlog, and none is promised |
+| Compaction lost its values of 40 KB | 2% of the values have that size | Seeds with a catch-up rate of 512 KiB/s, where the throttle decided the result. The default is 64 MiB/s |
+| Simulated Kafka clients time out after at most 4 s | A scripted test has the default of 30 s, and is [expected to fail](bug-consumer-waits-for-paused-broker.md) | The seeds keep the short timeouts, which also cause their abandoned and repeated requests |
+
+## Kept
+
+| Change | Why |
+|---|---|
+| `bench` times an answer when its future completes (c5226d1) | As strict: that is when the call returns. The removed time was the load generator's own queue. The client's queues still count, and the independent check times whole calls. The saturated runs with late answers were **not repeated** |
+| An outage ends when a majority listens, not at the restart command | As strict as the promise, which starts when a majority is reachable. The time from listening to serving counts |
+| Simulated clients avoid the broker that has just failed (2e9c633) | The limits are the same. The earlier model could draw one stalled broker indefinitely, which no server can prevent |
+| A stock transaction's `EXPIRED_COMMIT` counts from its first stored write | As strict as the promise: Kafka's begin sends nothing, so no transaction is open before. Native transactions still count from the begin |
+| A V1 outcome may be unknown after a reconnection (8300e9c) | Stricter for retriable errors on one connection, which no longer excuse it. Weaker for a reconnection before EndTxn: that is an [open bug](bug-librdkafka-unknown-outcome.md), with a test that is expected to fail |
+| `workloads/rebalances` has sessions of 8 s | The workload is easier, and the checks are the same. A coordinator cannot tell a lost LeaveGroup from a slow member, so a session of 45 s asks for a stall above the check's 25 s |
+| Two differential cases were dropped | Kafka gave no answer to compare. Verdict's are tested alone, in `KafkaSecurityIT` and `IdempotentSequenceTest.refusesNullRecords` |
+
+## Not confirmed
+
+- Seed 9172629 and the four admissions after 2.4 s were not replayed. `TransactionTest` scripts their causes, in `opensThroughAnotherBootstrapServerIfItsOnlyBrokerShowsNoQuorum`
+  and `doesNotOpenOnEvidenceThatIsAboutToExpire`. The cause of seed 9061553, one needless refusal, is still a guess.
+- The admission after 2,407 ms in a [run at fc3ab6c](fault-isolation-results.md) was not examined.
+- The seeds still omit group membership, security, Netty and RocksDB.
+
+## The independent check, repeated
+
+`BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and
+so did the audit. Seven of its faults cut the power of a controller majority or of all nodes. The load was light, so it does not refute the [10.9 s of a loaded run](bug-late-resolution-after-restart.md).
+
+| Records read | Refusals checked | Longest commit call | Longest resolution | Last admission without a quorum |
+|---|---|---|---|---|
+| 39,445 | 1,157 | 9.1 s | 2.7 s | 2.0 s |
