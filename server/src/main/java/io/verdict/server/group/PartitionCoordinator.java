@@ -328,6 +328,10 @@ final class PartitionCoordinator {
   /** Reports a partition with a pending offset as UNSTABLE_OFFSET_COMMIT, which is retriable. */
   private OffsetFetchResponseGroup readStableOffsets(OffsetFetchRequestGroup request) {
     OffsetFetchResponseGroup response = groups.fetchOffsets(request, SnapshotRegistry.LATEST_EPOCH);
+    if (request.topics() == null) {
+      // The state machine lists only the partitions that already have a stable offset.
+      transactions.addPendingPartitions(response);
+    }
     ownership.trackFetch(request, response);
     return response;
   }
