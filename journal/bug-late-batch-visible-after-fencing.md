@@ -15,3 +15,5 @@ where the cost is stated. A batch that reaches its leader before the decision ca
 
 Tests: `RegisteredTransactionTest.refusesNewBatchesAfterItsCommit` and `refusesNewBatchesAfterFencing`. Two differential scenarios
 had expected the acknowledgement of a late batch.
+
+Still open: that fatal error also reaches the repeated commit, so such an application learns the outcome only from `txn latest`.

@@ -13,3 +13,5 @@ A first version also accepted a batch that a compacted log's digest proved to di
 A retry was also refused after `max.message.bytes` was lowered, or compaction required keys. A batch with used sequences is now exempt from both.
 
 Tests: `IdempotentSequenceTest.retryOfADeletedBatchSucceeds` and `retryIsExemptFromAChangedSetting`.
+
+Still open: the retry of an older deleted batch reports no offsets (`retryOfAnOlderDeletedBatchReportsItsOffset`, expected to fail).

@@ -86,15 +86,11 @@ class IdempotentSequenceTest {
 
   @Test
   void retryOfADeletedBatchSucceeds() {
-    configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));
-    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
-    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
-    Partition partition = getLeader().findPartition(groupId);
-    scenario.waitUntil(ofSeconds(50), () -> partition.getLogStartOffset() == 2);
+    writeAndDeleteTwoBatches();
 
     assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
     assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
-    assertThat(partition.getLogEndOffset()).isEqualTo(2);
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -117,6 +113,23 @@ class IdempotentSequenceTest {
 
     assertThat(client.callNode(getLeader(), request)).isEqualTo(Errors.INVALID_RECORD);
     assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "retry-after-deletion-duplicates: a partition keeps only a producer's last offset")
+  void retryOfAnOlderDeletedBatchReportsItsOffset() {
+    writeAndDeleteTwoBatches();
+
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+  }
+
+  private void writeAndDeleteTwoBatches() {
+    configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
+    Partition partition = getLeader().findPartition(groupId);
+    scenario.waitUntil(ofSeconds(50), () -> partition.getLogStartOffset() == 2);
   }
 
   private void configureTopic(Map<String, String> settings) {
