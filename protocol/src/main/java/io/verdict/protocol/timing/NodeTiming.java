@@ -18,6 +18,14 @@ public record NodeTiming(Timing timing) {
     return 10 * getWitnessTimeoutNanos();
   }
 
+  /**
+   * Returns how long a founder waits for nodes of an existing cluster to connect. The first TLS
+   * handshake of a new process can take seconds.
+   */
+  public long getFoundingDelayNanos(boolean usesTls) {
+    return usesTls ? getForeignNodeTimeoutNanos() : getWitnessTimeoutNanos();
+  }
+
   /** Returns how long a stopping node waits for its leaderships to move, through an election. */
   public long getHandoverTimeoutNanos() {
     return 6 * timing.getDurableResponseNanos();

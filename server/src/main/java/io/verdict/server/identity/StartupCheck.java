@@ -59,6 +59,7 @@ public final class StartupCheck {
 
   private final EventLoop loop;
   private final NodeTiming timing;
+  private final long foundingDelayNanos;
   private final ForeignNodes foreignNodes;
   private final DataDirectory directory;
   private final WitnessStore witnesses;
@@ -90,7 +91,9 @@ public final class StartupCheck {
       Worker worker,
       List<Controller> controllers,
       int shardCount,
-      NodeTiming timing) {
+      NodeTiming timing,
+      boolean usesTls) {
+    foundingDelayNanos = timing.getFoundingDelayNanos(usesTls);
     this.timing = timing;
     foreignNodes = new ForeignNodes(loop, timing);
     this.loop = loop;
@@ -203,7 +206,7 @@ public final class StartupCheck {
     if (founding == null
         && nodeId == founderId
         && answerCount == controllers.size()
-        && loop.getActiveNanos() - startNanos >= timing.getWitnessTimeoutNanos()
+        && loop.getActiveNanos() - startNanos >= foundingDelayNanos
         && foreignNodes.listNodeIds().isEmpty()) {
       UUID clusterId = new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
       LOG.info("Founding cluster {}", clusterId);

@@ -156,7 +156,8 @@ public final class Node {
             identityWorker,
             config.controllers(),
             config.shardCount(),
-            new NodeTiming(config.timing()));
+            new NodeTiming(config.timing()),
+            /* usesTls= */ accessPolicy.enforced());
     environment
         .network()
         .listen(
