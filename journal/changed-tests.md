@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
 A reviewer who wrote none of these changes restored each for 0.3.0, or compared it with its promise. [Earlier reviews](independent-check.md#review-of-changed-tests) cover other changes, and
-the simulator's queue limit has [its own account](bug-resolution-burst.md).
+the simulator's queue limit has [its own account](bug-resolution-burst.md). With the restored checks, seeds 1 to 100 and 201 to 500 passed, which is too few to meet the rare failures below.
 
 ## Restored
 
