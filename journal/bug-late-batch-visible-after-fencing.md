@@ -17,3 +17,4 @@ Tests: `RegisteredTransactionTest.refusesNewBatchesAfterItsCommit` and `refusesN
 had expected the acknowledgement of a late batch.
 
 Still open: that fatal error also reaches the repeated commit, so such an application learns the outcome only from `txn latest`.
+`RepeatedCommitIT.repeatedCommitSucceedsAfterARejectedSend`, expected to fail, shows it with the Java producer.
