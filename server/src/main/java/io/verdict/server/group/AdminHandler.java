@@ -188,7 +188,7 @@ final class AdminHandler {
           validator.checkGroup(Operation.DELETE, name),
           name,
           collector.addPart(error -> createDeletionError(name, error.error())),
-          groups -> groups.deleteGroups(client, List.of(name)));
+          coordinator -> groups -> groups.deleteGroups(client, List.of(name)));
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -151,7 +152,7 @@ final class GroupLoop {
       Errors refusal,
       String consumerGroupId,
       Reply<T> reply,
-      PartitionCoordinator.WriteOperation<T> operation) {
+      Function<PartitionCoordinator, PartitionCoordinator.WriteOperation<T>> operation) {
     BiConsumer<RequestOrder, Reply<T>> attempt =
         (order, attemptReply) ->
             callCoordinator(
@@ -163,7 +164,8 @@ final class GroupLoop {
                         groups ->
                             coordinator
                                 .getConflicts()
-                                .admitRecords(operation.generateRecords(groups), order),
+                                .admitRecords(
+                                    operation.apply(coordinator).generateRecords(groups), order),
                         result));
     SendTimeBounds sendTime = request.getConnection().getSendTime();
     // The coordinator's loop sets it.

@@ -32,6 +32,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 
 /** Serves one request that commits, fetches or deletes offsets outside a transaction. */
 final class OffsetHandler {
@@ -69,7 +70,16 @@ final class OffsetHandler {
         refusal,
         data.groupId(),
         reply,
-        groups -> groups.commitOffset(client, data));
+        coordinator ->
+            groups -> {
+              OffsetCommitRequestTopic topic = data.topics().get(0);
+              coordinator.admitOffset(
+                  new OffsetCommitKey()
+                      .setGroup(data.groupId())
+                      .setTopic(topic.name())
+                      .setPartition(topic.partitions().get(0).partitionIndex()));
+              return groups.commitOffset(client, data);
+            });
   }
 
   private void removeInvalidPartitions(
@@ -235,7 +245,7 @@ final class OffsetHandler {
         refusal,
         data.groupId(),
         reply,
-        groups -> groups.deleteOffsets(client, data));
+        coordinator -> groups -> groups.deleteOffsets(client, data));
   }
 
   private static OffsetDeleteResponseData addErrors(

@@ -34,7 +34,7 @@ final class OffsetsBudget {
   private static final int PARTITION_HEAP_BYTES = 64;
 
   /** An offset up to this size can always be replaced, so consumers continue at the limit. */
-  private static final int SMALL_OFFSET_BYTES = 128;
+  static final int SMALL_OFFSET_BYTES = 128;
 
   /** Groups, and separately unstable records, may always use this fraction of the limit. */
   private static final int RESERVE_DIVISOR = 4;

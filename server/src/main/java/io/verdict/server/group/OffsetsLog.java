@@ -23,6 +23,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes, appends and replays the records of one coordinator, and tracks their commit. */
@@ -127,6 +130,16 @@ final class OffsetsLog {
     budget.admitRecords(encoded);
     encoded.forEach(budget::trackRecord);
     return batches;
+  }
+
+  /** Throws as {@link #encodeBatches} would for a small offset with {@code key}. */
+  void admitOffset(OffsetCommitKey key) {
+    CoordinatorRecord record =
+        CoordinatorRecord.record(key, new ApiMessageAndVersion(new OffsetCommitValue(), (short) 0));
+    budget.admitRecords(
+        List.of(
+            new EncodedRecord(
+                record, SERDE.serializeKey(record), new byte[OffsetsBudget.SMALL_OFFSET_BYTES])));
   }
 
   private static List<EncodedRecord> encodeRecords(List<CoordinatorRecord> records) {

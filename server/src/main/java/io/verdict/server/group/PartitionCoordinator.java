@@ -173,6 +173,11 @@ final class PartitionCoordinator {
     return joinBudget.reserveMemory(join, requestBytes, topics.topicNames());
   }
 
+  /** Refuses early at the limit, because reverting a new group scans all groups. */
+  void admitOffset(OffsetCommitKey key) {
+    log.admitOffset(key);
+  }
+
   PendingTransactions getTransactions() {
     return transactions;
   }
