@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientCommandsIT {
   private static TestCluster cluster;
@@ -81,6 +82,23 @@ class ClientCommandsIT {
       assertThat(runError(ExitCode.USAGE, "txn commit --record orders:k:v --key " + key))
           .contains("resembles a handle");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "unknown-without-handle: a handle needs the cluster id",
+      withExceptions = AssertionError.class)
+  void givesAHandleForAKeyIfNoProducerOpens() throws IOException {
+    String output =
+        TestCluster.runCommand(
+                "txn",
+                "commit",
+                "--key=early",
+                "--record=orders:k:v",
+                "--bootstrap-server=127.0.0.1:" + FreePorts.reserveRange(1))
+            .output();
+
+    assertThat(output).contains("UNKNOWN", "key1-");
   }
 
   @Test
