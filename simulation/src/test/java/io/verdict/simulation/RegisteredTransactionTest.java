@@ -99,6 +99,15 @@ class RegisteredTransactionTest {
   }
 
   @Test
+  void timesOutIfNoPartitionEnforcesItsTimeout() {
+    forgetInquiries();
+
+    scenario.runFor(Duration.ofMinutes(10).plusSeconds(10));
+
+    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @Test
   void timesOutAfterItsOnlyTopicIsDeleted() {
     scenario.runFor(Duration.ofMinutes(5));
     scenario.performOperation(new AdminOperation.DeleteTopic(WRITTEN.topic()));

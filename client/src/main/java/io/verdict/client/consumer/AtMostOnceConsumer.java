@@ -254,7 +254,14 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
         || failure instanceof SSLException
         || failure instanceof ClosedChannelException
         || failure instanceof TimeoutException
-        || (failure != null && isTransient(failure.getCause()));
+        || (failure != null && (isFromHttpClient(failure) || isTransient(failure.getCause())));
+  }
+
+  /** The JDK's HTTP client reports a closed connection with the exceptions that parsers use. */
+  private static boolean isFromHttpClient(Throwable failure) {
+    return Arrays.stream(failure.getStackTrace())
+        .limit(1)
+        .anyMatch(frame -> "java.net.http".equals(frame.getModuleName()));
   }
 
   @SuppressWarnings({"deprecation", "removal"}) // kafka-clients 3.9 has no other constructor.

@@ -8,6 +8,7 @@ import io.verdict.client.OutcomeProducer;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.http.HttpTimeoutException;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AtMostOnceConsumerTest {
@@ -255,10 +257,20 @@ class AtMostOnceConsumerTest {
     assertThat(calls).containsExactly("INVALID_KEY null");
   }
 
-  @Test
-  void retriesADeserializersNetworkError() {
+  static List<Exception> listNetworkErrors() {
+    Exception closed = new EOFException();
+    closed.setStackTrace(
+        new StackTraceElement[] {
+          new StackTraceElement(null, "java.net.http", null, "Receiver", "onComplete", null, 1)
+        });
+    return List.of(new HttpTimeoutException("Injected"), closed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listNetworkErrors")
+  void retriesADeserializersNetworkError(Exception failure) {
     AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
-    failDeserialization(new HttpTimeoutException("Injected"));
+    failDeserialization(failure);
 
     assertThatThrownBy(() -> finishPoll(consumer))
         .isInstanceOf(RecordDeserializationException.class);

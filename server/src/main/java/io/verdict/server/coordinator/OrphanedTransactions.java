@@ -3,8 +3,8 @@ package io.verdict.server.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
-import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.Arrays;
@@ -13,21 +13,24 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Enforces the timeout of registered transactions whose partitions, which normally do that, are all
- * deleted. The timeout starts when this leader first sees the registration.
+ * Enforces the timeout of registered transactions that no partition does: each is deleted, or never
+ * stored the write. The timeout starts when this leader first sees the registration, and again
+ * after an outage of one of its partitions.
  */
 final class OrphanedTransactions {
   private static final long SCAN_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final ShardState state;
-  private final ClusterMetadata metadata;
+  private final ClusterView cluster;
+  private final InquiryTable inquiries;
   private final Clock clock;
   private Map<TransactionId, Long> startNanosById = Map.of();
   private long nextScanNanos;
 
-  OrphanedTransactions(ShardState state, ClusterMetadata metadata, Clock clock) {
+  OrphanedTransactions(ShardState state, ClusterView cluster, InquiryTable inquiries, Clock clock) {
     this.state = state;
-    this.metadata = metadata;
+    this.cluster = cluster;
+    this.inquiries = inquiries;
     this.clock = clock;
     nextScanNanos = clock.getMonotonicNanos();
   }
@@ -43,14 +46,21 @@ final class OrphanedTransactions {
     startNanosById = new HashMap<>();
     for (TransactionRegistration registration : state.getRegistry().getAllRegistrations()) {
       TransactionId id = registration.transactionId();
-      if (registration.groupIds().length > 0) {
+      if (registration.groupIds().length > 0
+          && Arrays.stream(registration.groupIds())
+              .allMatch(groupId -> isDeleted(groupId) || cluster.hasQuorum(groupId))) {
         long startNanos = previous.getOrDefault(id, nowNanos);
         startNanosById.put(id, startNanos);
         if (nowNanos - startNanos >= MILLISECONDS.toNanos(registration.timeoutMillis())
-            && Arrays.stream(registration.groupIds()).allMatch(metadata::isPartitionDeleted)) {
+            && inquiries.getInquirers(id).stream()
+                .allMatch(partition -> isDeleted(partition.groupId()))) {
           onExpired.accept(id);
         }
       }
     }
+  }
+
+  private boolean isDeleted(int groupId) {
+    return cluster.getMetadata().isPartitionDeleted(groupId);
   }
 }

@@ -62,7 +62,8 @@ final class TransactionManager {
             responder,
             maxPendingRequests,
             context);
-    orphanedTransactions = new OrphanedTransactions(state, metadata, context.loop());
+    orphanedTransactions =
+        new OrphanedTransactions(state, context.cluster(), inquiries, context.loop());
   }
 
   /** Returns whether the log, a request or an inquiry shows an undecided transaction. */

@@ -16,6 +16,9 @@ final class LeadershipHandover {
 
   /** Returns whether the handover completed within the timeout. */
   static boolean handOverLeaderships(List<NodeLoop> loops) {
+    if (loops.isEmpty()) {
+      return true;
+    }
     return CompletableFuture.allOf(
             loops.stream().map(LeadershipHandover::startHandover).toArray(CompletableFuture[]::new))
         .thenApply(unused -> true)
