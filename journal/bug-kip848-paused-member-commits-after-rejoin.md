@@ -9,7 +9,8 @@
 then committed with a current epoch, and the member may own the partition again.
 
 **Fix.** `PartitionOwnership` notes the refused heartbeat that precedes such a rejoin. The member's next transaction
-must advance an offset that it has since fetched as the owner, and is otherwise refused. The client guide reads
+must advance an offset that it has since fetched as the owner, and is otherwise refused
+([for each partition](bug-kip848-second-stale-transaction-commits.md)). The client guide reads
 `groupMetadata()` directly after the poll, so that Kafka's epoch check applies too.
 
 **Rejected.** Refusing until a fetch blocks applications that seek. Refusing every offset that does not advance

@@ -22,13 +22,15 @@ def copy_until_abort(consumer, producer, output_topic):
         messages = [message for message in consumer.consume(100, timeout=0.1) if not message.error()]
         if not messages:
             continue
+        # Must identify the membership that polled, so it is read before the transform.
+        group_metadata = consumer.consumer_group_metadata()
         producer.begin_transaction()
         try:
             for message in messages:
                 producer.produce(output_topic, key=message.key(), value=message.value().upper())
             next_offsets = {message.partition(): message.offset() + 1 for message in messages}
             offsets = [TopicPartition(messages[0].topic(), *entry) for entry in next_offsets.items()]
-            call_with_retries(producer.send_offsets_to_transaction, offsets, consumer.consumer_group_metadata())
+            call_with_retries(producer.send_offsets_to_transaction, offsets, group_metadata)
             call_with_retries(producer.commit_transaction)
         except KafkaException as failure:
             print(f"Aborting: {failure}", file=sys.stderr)

@@ -3,6 +3,7 @@ package io.verdict.server.group;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Each partition must be assigned to the member, or be pending revocation.
- *   <li>A rejoined member that may have stale input must have fetched each offset as the owner, and
- *       advance one. Otherwise one transaction is refused, which makes the application rewind.
- *       Refusing more would block an application that seeks and never fetches offsets.
+ *   <li>If a rejoined member may have stale input, its first transaction for each partition must
+ *       have that offset fetched as the owner, and advance a fetched offset. Otherwise it is
+ *       refused, which makes the application rewind that partition. Refusing more would block an
+ *       application that seeks and never fetches offsets.
  * </ul>
  */
 final class PartitionOwnership {
@@ -66,12 +68,19 @@ final class PartitionOwnership {
     /** The offsets that the member has since fetched as their partitions' owner. */
     final Map<PartitionKey, Long> fetchedOffsets = new HashMap<>();
 
+    /** The partitions whose first transaction since the rejoin was admitted or refused. */
+    final Set<PartitionKey> checkedPartitions = new HashSet<>();
+
     boolean mayHaveStaleInput;
-    boolean hasAdvancedOffset;
+    boolean hasAdmittedTransaction;
+    boolean hasLeftAfterRefusal;
+    @Nullable TransactionId advancingTransactionId;
+
+    /** Null unless the latest transaction was refused. */
     @Nullable TransactionId refusedTransactionId;
 
     boolean needsValidation() {
-      return mayHaveStaleInput && !hasAdvancedOffset && refusedTransactionId == null;
+      return mayHaveStaleInput && !hasAdmittedTransaction && !hasLeftAfterRefusal;
     }
   }
 
@@ -90,6 +99,9 @@ final class PartitionOwnership {
     Rejoin rejoin = rejoins.get(key);
     if (rejoin != null) {
       rejoin.fetchedOffsets.keySet().retainAll(getOwnedPartitions(key));
+      if (record.value() == null) {
+        rejoin.checkedPartitions.clear();
+      }
     }
   }
 
@@ -187,19 +199,25 @@ final class PartitionOwnership {
     if (transactionId.equals(rejoin.refusedTransactionId)) {
       return false;
     }
-    if (!rejoin.mayHaveStaleInput || rejoin.refusedTransactionId != null) {
+    if (!rejoin.mayHaveStaleInput || rejoin.hasLeftAfterRefusal) {
       rejoins.remove(key);
       return true;
     }
+    Set<PartitionKey> uncheckedPartitions = new HashSet<>(offsets.keySet());
+    uncheckedPartitions.removeAll(rejoin.checkedPartitions);
+    rejoin.checkedPartitions.addAll(uncheckedPartitions);
     // A fetch alone does not show a poll: Consumer.position() also sends one.
-    rejoin.hasAdvancedOffset |=
-        rejoin.fetchedOffsets.entrySet().stream()
-            .anyMatch(fetched -> offsets.getOrDefault(fetched.getKey(), 0L) > fetched.getValue());
-    if (rejoin.hasAdvancedOffset && rejoin.fetchedOffsets.keySet().containsAll(offsets.keySet())) {
-      return true;
+    if (rejoin.fetchedOffsets.entrySet().stream()
+        .anyMatch(fetched -> offsets.getOrDefault(fetched.getKey(), 0L) > fetched.getValue())) {
+      rejoin.advancingTransactionId = transactionId;
     }
-    rejoin.refusedTransactionId = transactionId;
-    return false;
+    boolean isAdmitted =
+        uncheckedPartitions.isEmpty()
+            || (transactionId.equals(rejoin.advancingTransactionId)
+                && rejoin.fetchedOffsets.keySet().containsAll(uncheckedPartitions));
+    rejoin.hasAdmittedTransaction |= isAdmitted;
+    rejoin.refusedTransactionId = isAdmitted ? null : transactionId;
+    return isAdmitted;
   }
 
   /**
@@ -211,8 +229,10 @@ final class PartitionOwnership {
     if (!isJavaClient) {
       rejoins.remove(key);
     } else if (rejoin == null || rejoin.refusedTransactionId == null) {
-      // Resubscribing after a refusal must not cause another one.
       startRejoin(key, /* mayHaveStaleInput= */ false);
+    } else {
+      // Resubscribing rewinds every partition, and must not cause another refusal.
+      rejoin.hasLeftAfterRefusal = true;
     }
   }
 

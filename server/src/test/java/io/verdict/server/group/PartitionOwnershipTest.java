@@ -61,6 +61,34 @@ class PartitionOwnershipTest {
     assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOneTransactionOfFencedMemberPerPartition(boolean fetchesPositions) {
+    Member member = rejoinAfterSessionTimeout();
+    assertThat(commitOffset(Member.NONE, 1, 10)).isEqualTo(Errors.NONE);
+    if (fetchesPositions) {
+      fetchOffset(member);
+    }
+
+    for (Errors expected : List.of(Errors.ILLEGAL_GENERATION, Errors.NONE)) {
+      assertThat(commitOffset(member, 0, 10)).isEqualTo(expected);
+      assertThat(commitOffset(member, 1, 10)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void acceptsEveryPartitionOfRefusedMemberThatResubscribes() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    Member member = rejoinAfterSessionTimeout();
+    assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+    sendHeartbeat(createHeartbeat(member).setMemberEpoch(-1));
+    member = joinGroup(member.memberId());
+
+    assertThat(commitOffset(member, 1, 10)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void refusesFencedMemberThatCommitsFetchedPosition() {
     Member member = rejoinAfterSessionTimeout();
@@ -109,6 +137,32 @@ class PartitionOwnershipTest {
     assertThat(commitOffset(joinGroup("paused"), 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
+  @Test
+  @ExpectedToFail("classic-member-commits-after-background-rejoin: a rejoined member has a new id")
+  void commitsInputOfRejoinedClassicMemberOnce() {
+    fixture.joinGroup();
+    fixture.simulator.runFor(Duration.ofSeconds(50));
+    Member rejoined = fixture.joinGroup();
+    fixture.waitForStableOffset();
+
+    Errors staleInputError = commitOffset(rejoined, 3);
+    Errors redeliveredInputError = commitOffset(rejoined, 4);
+
+    assertThat(List.of(staleInputError, redeliveredInputError)).containsOnlyOnce(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("kip848-second-stale-transaction-commits: checked partitions are not stored")
+  void refusesStalePartitionAtNextCoordinator() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+    commitOffset(member, 1, 10);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
   private Member rejoinAfterSessionTimeout() {
     fencePausedMember();
     return joinGroup("paused");
@@ -146,7 +200,7 @@ class PartitionOwnershipTest {
   }
 
   private void fetchOffset(Member member) {
-    var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0));
+    var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0, 1));
     var group =
         new OffsetFetchRequestGroup()
             .setGroupId(GROUP)
@@ -159,9 +213,16 @@ class PartitionOwnershipTest {
         response -> response.groups().get(0).errorCode());
   }
 
-  /** Ends the current transaction, with an abort if {@code offset} is refused. */
   private Errors commitOffset(Member member, long offset) {
-    Errors error = fixture.sendOffset(transaction, member, offset);
+    return commitOffset(member, 0, offset);
+  }
+
+  /** Ends the current transaction, with an abort if {@code offset} is refused. */
+  private Errors commitOffset(Member member, int partitionIndex, long offset) {
+    var request = GroupFixture.createCommit(transaction, member, offset);
+    request.topics().get(0).partitions().get(0).setPartitionIndex(partitionIndex);
+    var response = fixture.callCoordinator(request, 5, GroupFixture::getTransactionalErrorCode);
+    Errors error = Errors.forCode(GroupFixture.getTransactionalErrorCode(response));
     transaction = fixture.endTransaction(transaction, error == Errors.NONE);
     return error;
   }
