@@ -23,6 +23,13 @@ the simulator's queue limit has [its own account](bug-resolution-burst.md). With
 | Compaction lost its values of 40 KB | 2% of the values have that size | Seeds with a catch-up rate of 512 KiB/s, where the throttle decided the result. The default is 64 MiB/s |
 | Simulated Kafka clients time out after at most 4 s | A scripted test has the default of 30 s, and is [expected to fail](bug-consumer-waits-for-paused-broker.md) | The seeds keep the short timeouts, which also cause their abandoned and repeated requests |
 
+## Tightened
+
+| Change | Now |
+|---|---|
+| `DeferralTest.copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns` accepted 1 to 21 copies with 40 MiB free, instead of 30 to 35 with 300 MiB (845f518) | It requires 5 to 7 with 40 MiB, and 30 to 35 with 220 MiB. Every replica must store each copy, and keep about three quarters of its free space. Both cases failed before [the fix](bug-deferred-copies-exhaust-catch-up-reserve.md), whose author wrote them. With 300 MiB, another test requires all 60 copies, because stopping there [was a bug](bug-deferred-commit-deadlocks-full-disk.md) |
+| `GroupCoordinatorTest.keepsIdleOffsetsForTheRetentionAfterTheirSubscriberLeft` waited 4 minutes for the expiry, instead of 90 s (e389de9) | It waits 30 s, or 110 s after a failover. The expiry takes about 20 s and 100 s: the leadership returns after 40 s, and the clock resumes at the last commit again. A failover may delay the expiry, so 90 s was too short, but 4 minutes were not justified |
+
 ## Kept
 
 | Change | Why |

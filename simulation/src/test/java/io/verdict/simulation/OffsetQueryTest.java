@@ -3,9 +3,12 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -46,6 +49,28 @@ class OffsetQueryTest {
     assertThat(findOffset(15, IsolationLevel.READ_UNCOMMITTED)).isEqualTo(2);
     assertThat(findOffset(35, IsolationLevel.READ_UNCOMMITTED)).isEqualTo(-1);
     assertThat(findOffset(15, IsolationLevel.READ_COMMITTED)).isEqualTo(-1);
+  }
+
+  @Test
+  void earliestOffsetIsReportedWhileDeferredCopiesWaitForSpace() {
+    var record =
+        new ProducerRecord<byte[], byte[]>(PARTITION.topic(), 0, null, Topics.createValue(0, 0, 0));
+    var slowProducer = scenario.openProducer().getClient();
+    var otherProducer = scenario.openProducer().getClient();
+    Transaction deferred = slowProducer.beginTransaction();
+    slowProducer.sendRecord(deferred, record);
+    awaitResult(slowProducer.flushTransactionAsync(deferred));
+    awaitResult(otherProducer.commitRecordsAsync("key", List.of(record)));
+    scenario.runFor(ofSeconds(1));
+    scenario.cluster.nodes.stream()
+        .filter(node -> node.findPartition(groupId) != null)
+        .forEach(node -> node.disk.limitUsableBytes(0));
+    scenario.runFor(ofSeconds(1));
+    assertThat(awaitResult(slowProducer.commitTransactionAsync(deferred)))
+        .isInstanceOf(Committed.class);
+
+    assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
+        .isZero();
   }
 
   @Test
@@ -124,6 +149,10 @@ class OffsetQueryTest {
         scenario.cluster.findLeader(groupId).getNodeId(),
         request,
         (error, response) -> result.complete(response));
+    return awaitResult(result);
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result) {
     scenario.waitUntil(ofSeconds(10), result::isDone);
     return result.join();
   }

@@ -144,9 +144,11 @@ final class PartitionLeader {
     }
   }
 
-  /** Copies complete earlier work, but must leave a full disk the space for its checkpoints. */
+  /**
+   * Copies complete earlier work, but must leave a full disk space for catch-up and checkpoints.
+   */
   boolean mayAppendCopy() {
-    return replica.hasReserveFor(/* backlogBytes= */ 1);
+    return replica.hasReserveForCopy();
   }
 
   /** Gives a deferred batch the next offsets. */

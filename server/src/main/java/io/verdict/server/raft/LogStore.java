@@ -47,4 +47,7 @@ public interface LogStore {
    * all entries that the node has accepted.
    */
   boolean hasReserveFor(long backlogBytes);
+
+  /** Returns whether the copy of a deferred batch leaves enough of the reserve for catch-up. */
+  boolean hasReserveForCopy();
 }

@@ -445,8 +445,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
-  public boolean hasReserveFor(long backlogBytes) {
-    return host.getStore().hasReserveFor(backlogBytes);
+  public boolean hasReserveForCopy() {
+    return host.getStore().hasReserveForCopy();
   }
 
   @Override

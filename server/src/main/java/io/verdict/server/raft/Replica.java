@@ -37,8 +37,8 @@ public interface Replica {
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
   ErrorCode getAppendError();
 
-  /** Returns {@link LogStore#hasReserveFor} of this node. */
-  boolean hasReserveFor(long backlogBytes);
+  /** Returns {@link LogStore#hasReserveForCopy} of this node. */
+  boolean hasReserveForCopy();
 
   /** Appends a command on the leader, which syncs and sends it in this iteration. */
   long appendEntry(byte[] payload);

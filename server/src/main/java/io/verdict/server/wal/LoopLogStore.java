@@ -137,6 +137,11 @@ final class LoopLogStore implements LogStore {
     return getSpaceBudget().hasReserveFor(backlogBytes);
   }
 
+  @Override
+  public boolean hasReserveForCopy() {
+    return getSpaceBudget().hasReserveForCopy();
+  }
+
   SpaceBudget getSpaceBudget() {
     return storage.getSpaceBudget();
   }

@@ -14,6 +14,11 @@ final class SpaceBudget {
    */
   private record Sample(long usableBytes, long completedBytes, long baselineBytes) {}
 
+  /**
+   * @param usedBytes the bytes accepted since the free space fell below the reserve
+   */
+  private record Usage(long availableBytes, long usedBytes) {}
+
   private final long reserveBytes;
   private final LongAdder acceptedBytes = new LongAdder();
   private final LongAdder completedBytes = new LongAdder();
@@ -51,10 +56,26 @@ final class SpaceBudget {
    * all backlogs together, each in both the WAL and a segment, may use half of the remainder.
    */
   boolean hasReserveFor(long backlogBytes) {
+    Usage usage = getUsage();
+    return usage.availableBytes >= reserveBytes / 4
+        || backlogBytes <= (usage.availableBytes - usage.usedBytes) / 4;
+  }
+
+  /**
+   * Copies of deferred batches may use half of the reserve, or a quarter of the free space. They
+   * stop before {@link #hasReserveFor} does, so that a follower with similar free space can store
+   * them and catch up after a failover.
+   */
+  boolean hasReserveForCopy() {
+    Usage usage = getUsage();
+    return usage.availableBytes >= reserveBytes / 2 || usage.usedBytes < usage.availableBytes / 3;
+  }
+
+  private Usage getUsage() {
     Sample current = sample;
     long totalBytes = acceptedBytes.sum();
-    long availableBytes = current.usableBytes - (totalBytes - current.completedBytes);
-    long usedBytes = totalBytes - current.baselineBytes;
-    return availableBytes >= reserveBytes / 4 || backlogBytes <= (availableBytes - usedBytes) / 4;
+    return new Usage(
+        current.usableBytes - (totalBytes - current.completedBytes),
+        totalBytes - current.baselineBytes);
   }
 }

@@ -21,11 +21,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers pass a slow transaction, and every rule of order and position still holds. */
 class DeferralTest {
@@ -384,10 +388,18 @@ class DeferralTest {
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(share + 3);
   }
 
-  @Test
-  void copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns() {
-    commitDeferredTransactionsOnFullDisks(40 << 20);
-    assertThat(fixture.getLeader().getLogEndOffset() - 61).isBetween(1L, 21L);
+  /** The limits are a quarter of 40 MiB, and half of the reserve of 371 MiB. */
+  @ParameterizedTest
+  @CsvSource({"40, 5, 7, 29", "220, 30, 35, 164"})
+  void copiesTakeABoundedPartOfTheDiskReserveAndResumeWhenSpaceReturns(
+      long usableMib, long minCopyCount, long maxCopyCount, long minRemainingMib) {
+    commitDeferredTransactionsOnFullDisks(usableMib << 20);
+    assertThat(fixture.getLeader().getLogEndOffset() - 61).isBetween(minCopyCount, maxCopyCount);
+    for (BrokerProcess node : fixture.nodes.subList(0, 3)) {
+      assertThat(node.disk.getUsableBytes()).isGreaterThanOrEqualTo(minRemainingMib << 20);
+      assertThat(Objects.requireNonNull(node.findPartition()).getReplica().getSyncedIndex())
+          .isEqualTo(fixture.getLeader().getReplica().getLastIndex());
+    }
 
     fixture.nodes.forEach(node -> node.disk.limitUsableBytes(1L << 40));
     fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 121);
@@ -400,8 +412,43 @@ class DeferralTest {
     assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(121);
   }
 
-  /** Commits 60 deferred batches of 1 MB, whose copies start at offset 61. */
+  @Test
+  void copiesLeaveAFollowerWithLessSpaceAbleToServeAFailover() {
+    checkFailoverAfterCopies(/* followerUsableBytes= */ 32 << 20);
+  }
+
+  @Test
+  @ExpectedToFail("deferred-copies-exhaust-catch-up-reserve: only the leader's space limits copies")
+  void copiesLeaveAFollowerWithFarLessSpaceAbleToServeAFailover() {
+    checkFailoverAfterCopies(/* followerUsableBytes= */ 10 << 20);
+  }
+
+  @Test
+  @ExpectedToFail("deferred-copies-exhaust-disk-reserve: committed records wait for disk space")
+  void committedRecordsAreDeliveredWithoutSpaceForTheirCopies() {
+    commitDeferredTransactionsOnFullDisks(40 << 20);
+    fixture.runForMillis(75_000);
+
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(121);
+  }
+
+  /** Nodes 0 and 1 have 40 MiB free. Without node 0, the quorum needs node 2. */
+  private void checkFailoverAfterCopies(long followerUsableBytes) {
+    commitDeferredTransactionsOnFullDisks(nodeId -> nodeId == 2 ? followerUsableBytes : 40 << 20);
+
+    fixture.nodes.get(0).losePower();
+    fixture.appointLeader(1);
+    fixture.runForMillis(10_000);
+
+    assertThat(Objects.requireNonNull(fixture.nodes.get(1).findPartition()).isLeader()).isTrue();
+  }
+
   private void commitDeferredTransactionsOnFullDisks(long usableBytes) {
+    commitDeferredTransactionsOnFullDisks(nodeId -> usableBytes);
+  }
+
+  /** Commits 60 deferred batches of 1 MB, whose copies start at offset 61. */
+  private void commitDeferredTransactionsOnFullDisks(IntToLongFunction usableBytesByNodeId) {
     restartWithProductionStorage();
     List<ScriptedProducer> importers =
         LongStream.range(10, 14).mapToObj(this::createProducer).toList();
@@ -412,7 +459,9 @@ class DeferralTest {
     }
     otherProducer.commitValues("fast");
     fixture.runUntil(() -> fixture.getLeader().getLastStableOffset() == 61);
-    fixture.nodes.forEach(node -> node.disk.limitUsableBytes(usableBytes));
+    for (int nodeId = 0; nodeId < fixture.nodes.size(); nodeId++) {
+      fixture.nodes.get(nodeId).disk.limitUsableBytes(usableBytesByNodeId.applyAsLong(nodeId));
+    }
     fixture.runUntil(
         () -> fixture.getLeader().getReplica().getAppendError() == ErrorCode.DISK_FULL);
 

@@ -226,7 +226,8 @@ class GroupCoordinatorTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(1);
 
     // Each change of the coordinator, also the one back, resumes the clock at the last commit.
-    fixture.simulator.runFor(Duration.ofMinutes(4));
+    // The leadership returns after 40 s, and the third scan after that expires the offset.
+    fixture.simulator.runFor(Duration.ofSeconds(failOver ? 110 : 30));
     assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
   }
 

@@ -137,6 +137,11 @@ final class MemoryLogStore implements LogStore {
     return backlogBytes <= disk.reserveBytes;
   }
 
+  @Override
+  public boolean hasReserveForCopy() {
+    return disk.reserveBytes > 0;
+  }
+
   /** One group's log in this process. */
   final class Log implements GroupLog {
     private final int groupId;

@@ -101,17 +101,20 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
       callback.accept(new Result(error));
       return;
     }
+    Consumer<Boolean> runQuery =
+        isCurrent -> findOffset(isCurrent ? partition : null, query, isReadCommitted, callback);
+    // Deferred commits can wait for disk space, and they do not change the log start offset.
+    boolean dependsOnCommits = query.timestamp() != ListOffsetsRequest.EARLIEST_TIMESTAMP;
     partition
         .getReplica()
         .confirmLeadership(
-            isConfirmed ->
-                partition.runAfterDeferredCommits(
-                    isComplete ->
-                        findOffset(
-                            isConfirmed && isComplete ? partition : null,
-                            query,
-                            isReadCommitted,
-                            callback)));
+            isConfirmed -> {
+              if (isConfirmed && dependsOnCommits) {
+                partition.runAfterDeferredCommits(runQuery);
+              } else {
+                runQuery.accept(isConfirmed);
+              }
+            });
   }
 
   private static void findOffset(
