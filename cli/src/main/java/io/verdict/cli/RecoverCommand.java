@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,15 +69,17 @@ final class RecoverCommand implements Callable<Integer> {
               findings.unknownPartitions(),
               findings.suspendedSettings(),
               findings.unreachableNodeIds(),
-              describeConsequences(findings.survivors()));
+              describeConsequences(findings));
       output.printReport(report, () -> formatReport(report));
       return !findings.needsRecovery() || report.recovered() ? ExitCode.SUCCESS : ExitCode.ERROR;
     }
   }
 
-  private static List<String> describeConsequences(List<Survivor> survivors) {
-    return survivors.stream()
-        .map(survivor -> describeConsequence(survivor.groupId()))
+  private static List<String> describeConsequences(RecoveryProcedure.Findings findings) {
+    return Stream.concat(
+            findings.survivors().stream().map(Survivor::groupId),
+            findings.lostPartitions().stream().map(AffectedPartition::groupId))
+        .map(RecoverCommand::describeConsequence)
         .distinct()
         .toList();
   }
@@ -89,7 +92,9 @@ final class RecoverCommand implements Callable<Integer> {
     }
     return GroupIds.isPartition(groupId)
         ? "Partitions: the latest records may be lost and their offsets reused, so a committed"
-            + " transaction may be incomplete."
+            + " transaction may be incomplete, and a consumer group may skip new records."
+            + " Stop all clients before the recovery. Before you start them, reset each committed"
+            + " offset beyond its partition's end: see \"A lost quorum\" in docs/operations.md."
         : "State log: the latest decisions, keys and epochs may be lost, so a handle may"
             + " get the error OUTCOME_LOST. Restart every producer, and"
             + " reconcile the last checkouts before the failure. "

@@ -159,6 +159,15 @@ final class GroupFixture {
     nodes[nodeId].getKafkaNode().getResources().setEndTxnRetryRequired(false);
   }
 
+  /** Kills all of {@code nodeIds}, and then starts them with empty disks. */
+  void replaceDisks(List<Integer> nodeIds) {
+    for (int nodeId : nodeIds) {
+      processes[nodeId].losePower();
+      disks[nodeId] = new SimulatedDisk(simulator);
+    }
+    nodeIds.forEach(this::startNode);
+  }
+
   /** Kills the group's coordinator, waits for its successor, and restarts it. */
   void failOverCoordinator() {
     int previous = findCoordinator();
@@ -175,6 +184,11 @@ final class GroupFixture {
   Partition getOffsetsPartition(int nodeId) {
     List<NodeLoop> loops = nodes[nodeId].getServingLoops().join();
     int groupId = OffsetsTopic.findPartition(loops.get(0).context().cluster().getMetadata(), GROUP);
+    return getPartition(nodeId, groupId);
+  }
+
+  Partition getPartition(int nodeId, int groupId) {
+    List<NodeLoop> loops = nodes[nodeId].getServingLoops().join();
     return loops.get(GroupIds.getLoopIndex(groupId, loops.size())).broker().getPartition(groupId);
   }
 
