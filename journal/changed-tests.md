@@ -49,6 +49,18 @@ the simulator's queue limit has [its own account](bug-resolution-burst.md). With
 - The admission after 2,407 ms in a [run at fc3ab6c](fault-isolation-results.md) was not examined.
 - The seeds still omit group membership, security, Netty and RocksDB.
 
+## Changed with the fixes of release 0.3
+
+An independent tester checked each.
+
+| Change | Finding |
+|---|---|
+| `MemoryLogStore` accepts a repair in several batches | Contiguity, payloads and completion are still checked |
+| `BlockingProducerTest` answers a resend of the commit whose callback blocks the loop | As strict. Its one answer was lost when the producer replaced its bootstrap connection |
+| `RelayTest` waits out a broker's 2 s after registration before it pauses the broker | The bound of 600 ms is unchanged. A pause directly after a registration is not covered |
+| `BackupIT` stops nodes with SIGTERM, and three tests acknowledge a loss | No assertion changed |
+| `fencing.scenario` and `late-write.scenario` expect a late batch's refusal | Stricter |
+
 ## The independent check, repeated
 
 `BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and

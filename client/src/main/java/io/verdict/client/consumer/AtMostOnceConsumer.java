@@ -7,6 +7,7 @@ import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.protocol.ErrorCode;
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
@@ -257,11 +258,15 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
         || (failure != null && (isFromHttpClient(failure) || isTransient(failure.getCause())));
   }
 
-  /** The JDK's HTTP client reports a closed connection with the exceptions that parsers use. */
+  /** The JDK's HTTP clients report a closed connection with the exceptions that parsers use. */
   private static boolean isFromHttpClient(Throwable failure) {
-    return Arrays.stream(failure.getStackTrace())
-        .limit(1)
-        .anyMatch(frame -> "java.net.http".equals(frame.getModuleName()));
+    return failure instanceof IOException
+        && Arrays.stream(failure.getStackTrace())
+            .limit(1)
+            .anyMatch(
+                frame ->
+                    "java.net.http".equals(frame.getModuleName())
+                        || frame.getClassName().startsWith("sun.net."));
   }
 
   @SuppressWarnings({"deprecation", "removal"}) // kafka-clients 3.9 has no other constructor.

@@ -258,12 +258,28 @@ class AtMostOnceConsumerTest {
   }
 
   static List<Exception> listNetworkErrors() {
-    Exception closed = new EOFException();
-    closed.setStackTrace(
+    return List.of(
+        new HttpTimeoutException("Injected"),
+        setOrigin(new EOFException(), "java.net.http", "Receiver"),
+        setOrigin(new IOException(), "java.base", "sun.net.www.http.ChunkedInputStream"));
+  }
+
+  private static Exception setOrigin(Exception failure, String moduleName, String className) {
+    failure.setStackTrace(
         new StackTraceElement[] {
-          new StackTraceElement(null, "java.net.http", null, "Receiver", "onComplete", null, 1)
+          new StackTraceElement(null, moduleName, null, className, "read", null, 1)
         });
-    return List.of(new HttpTimeoutException("Injected"), closed);
+    return failure;
+  }
+
+  @Test
+  void reconcilesARecordWithAnInvalidSchemaUri() {
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0);
+    failDeserialization(setOrigin(new IllegalArgumentException(), "java.net.http", "Builder"));
+
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("INVALID_KEY null");
   }
 
   @ParameterizedTest

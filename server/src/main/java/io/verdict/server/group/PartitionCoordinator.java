@@ -272,6 +272,8 @@ final class PartitionCoordinator {
         error -> {
           if (error != Errors.NONE) {
             reply.sendError(error);
+          } else if (partition.getReplica().getAppendError() == ErrorCode.DISK_FULL) {
+            reply.sendError(Errors.TRANSACTION_ABORTABLE);
           } else if (admitWrite(reply)) {
             execute(
                 state ->

@@ -159,6 +159,14 @@ final class GroupFixture {
     nodes[nodeId].getKafkaNode().getResources().setEndTxnRetryRequired(false);
   }
 
+  /** Leaves every node less free space than its reserve. */
+  void fillDisks() {
+    for (SimulatedDisk disk : disks) {
+      disk.limitUsableBytes(64 << 20);
+    }
+    simulator.runFor(Duration.ofSeconds(2));
+  }
+
   /** Kills all of {@code nodeIds}, and then starts them with empty disks. */
   void replaceDisks(List<Integer> nodeIds) {
     for (int nodeId : nodeIds) {

@@ -53,6 +53,16 @@ class TransactionalOffsetTest {
   }
 
   @Test
+  void refusesOffsetsAbortablyOnFullDisks() {
+    KafkaTransaction transaction = writeOffset(openProducer(), 10);
+
+    fixture.fillDisks();
+
+    assertThat(fixture.sendOffset(transaction, Member.NONE, 11))
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @Test
   void listsACommittedFirstOffsetWhoseMarkerLagsAsUnstable() {
     KafkaTransaction transaction = writeOffset(openProducer(), 10);
     fixture.withholdOutcomes(true);
