@@ -55,5 +55,5 @@ An older controller gets no window. The effect on the peak rate was not measured
 - A producer always admits 64 calls, and more until it notices a queue. If the shards cannot finish those between elections, some end as `UNKNOWN`
   (`commitsEveryAdmittedCallOfManyProducersDuringElections`, expected to fail). Evidence reads, producers' abort requests and stock producers' requests have no window.
 - Severely starved real controllers still cause `NO_QUORUM` refusals, presumably because they confirm no quorum for 2.4 s. That was not examined, and no deterministic test shows it.
-- The stand-in at 40,000/s, and a cold start into that load, were not repeated:
-  `scripts/summarize-benchmark stand-in workloads/elections --set 'rate=0s:200,15s:1500,80s:40000' --set warmup=100s --set duration=90s`, with all cores and under `taskset -c 0-26`.
+- On the stand-in at 40,000/s and 27 cores, [three runs](cost-of-the-fixes.md#elections-with-too-little-cpu) had no failed checkout, `UNKNOWN` or refusal. Only one of three runs without the fix had any,
+  so that is weak evidence. A cold start into that load was not repeated.

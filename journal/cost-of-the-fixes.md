@@ -1,0 +1,76 @@
+# What the fixes of 0.3.0 cost
+
+Against release 0.2.0 (d2e96af), a checkout takes 2 to 3% more server CPU, and its p50 is 1 to 2 ms higher. A stock producer's transaction takes 14% more server CPU,
+and 5% fewer commit per second. These compare medians of three runs. Nothing was profiled, so no cost is attributed to a particular fix.
+
+Each comparison ran on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC), 128 GiB and JDK 17, whose host has other tenants. All nodes and the load shared it.
+The two commits alternated, d2e96af first, with a new cluster for each run. Every run is listed, and each passed its history check. Latencies are the checkout's, in milliseconds.
+"vCPU wait" is the total time that the vCPUs waited for the host; for the compact setup it covers a checkout run and the stock run that followed it.
+
+## The checkout at 40,000/s
+
+```sh
+scripts/summarize-benchmark compact workloads/checkout --set 'rate=0s:200,8s:1500,35s:40000' --set warmup=45s --set duration=20s
+```
+
+| Run | Commit | Commits/s | p50 | p99 | p99.9 | Longest | Server CPU each | vCPU wait |
+|---|---|---|---|---|---|---|---|---|
+| 1 | d2e96af | 39,591 | 18.7 | 98 | 139 | 192 | 394 µs | 2.6 s |
+| 1 | 845f518 | 39,594 | 19.8 | 92 | 222 | 308 | 392 µs | 11.3 s |
+| 2 | d2e96af | 39,591 | 17.3 | 130 | 225 | 341 | 381 µs | 5.4 s |
+| 2 | 845f518 | 39,563 | 20.0 | 147 | 230 | 302 | 392 µs | 2.9 s |
+| 3 | d2e96af | 39,578 | 18.0 | 107 | 191 | 276 | 383 µs | 6.3 s |
+| 3 | 845f518 | 39,548 | 20 | 146 | 273 | 410 | 391 µs | 2.6 s |
+
+No call failed, was refused or returned `UNKNOWN`. The median p99 rose from 107 to 146, but the ranges overlap, as do those of the CPU time.
+
+An earlier comparison ran the same command with only the fixes up to 841bfc5. Its median p99 fell from 112 to 102.
+
+| Run | d2e96af: p50 / p99 | Server CPU each | 841bfc5: p50 / p99 | Server CPU each |
+|---|---|---|---|---|
+| 1 | 23 / 71 | 384 µs | 19.6 / 91 | 391 µs |
+| 2 | 19.8 / 189 | 387 µs | 26 / 118 | 401 µs |
+| 3 | 19.1 / 112 | 382 µs | 21 / 102 | 395 µs |
+
+## Transactions of 600 serial stock producers
+
+```sh
+scripts/summarize-benchmark compact workloads/checkout-serial --driver kafka_producer --set warmup=20s --set duration=15s
+```
+
+| Run | Commit | Commits/s | p50 | p99 | p99.9 | Longest | Server CPU each | Worst p99 of the first three seconds |
+|---|---|---|---|---|---|---|---|---|
+| 1 | d2e96af | 5,301 | 112 | 132 | 148 | 188 | 1,626 µs | 2,425 |
+| 1 | 845f518 | 4,649 | 122 | 276 | 400 | 471 | 1,688 µs | 3,080 |
+| 2 | d2e96af | 5,341 | 111 | 130 | 159 | 193 | 1,665 µs | 2,195 |
+| 2 | 845f518 | 5,051 | 117 | 148 | 166 | 181 | 1,857 µs | 3,506 |
+| 3 | d2e96af | 5,280 | 113 | 138 | 167 | 211 | 1,623 µs | 2,277 |
+| 3 | 845f518 | 5,115 | 116 | 139 | 161 | 192 | 1,880 µs | 3,785 |
+
+No call failed, was refused or returned `UNKNOWN`. In rate, p50, p99, CPU time and the cold start, every run of 845f518 is worse than every run of d2e96af.
+The slowest run also had the longest vCPU wait.
+
+## Elections with too little CPU
+
+```sh
+taskset -c 0-26 scripts/summarize-benchmark stand-in workloads/elections --set 'rate=0s:200,15s:1500,80s:40000' --set warmup=100s --set duration=60s
+```
+
+| Run | Commit | Commits/s | p50 | p99 | p99.9 | Longest | Server CPU each | Failed / `UNKNOWN` / refused | Partition leader changes | vCPU wait |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | d2e96af | 39,591 | 417 | 886 | 1,008 | 1,145 | 466 µs | 0 / 0 / 0 | 6 | 1.2 s |
+| 1 | 6373f0d | 39,598 | 423 | 965 | 1,162 | 1,337 | 470 µs | 0 / 0 / 0 | 0 | 0.7 s |
+| 2 | d2e96af | 39,617 | 2,210 | 22,069 | 28,475 | failed | 470 µs | 537 / 300 / 7,253,112 | 0 | 2.2 s |
+| 2 | 6373f0d | 39,585 | 427 | 999 | 1,179 | 1,677 | 470 µs | 0 / 0 / 0 | 0 | 0.8 s |
+| 3 | d2e96af | 39,592 | 407 | 1,246 | 1,628 | 2,425 | 460 µs | 0 / 0 / 0 | 30 | 0.8 s |
+| 3 | 6373f0d | 39,589 | 425 | 1,176 | 1,385 | 2,265 | 472 µs | 0 / 0 / 0 | 0 | 0.7 s |
+
+Each run had 120 elections. In its second run, d2e96af refused 7,080,706 commits as `OVERLOADED` and 162,537 as `NO_QUORUM`, but drained its backlog before the end.
+Its first run had a second with a p99 of 8,356 during the warm-up.
+
+One overloaded run of three, against none of three, is consistent with [the fix](bug-election-collapse.md) but does not prove it. The permanent collapse did not occur on either commit.
+All six runs miss the workload's target, a p99 of 750.
+
+## Not measured
+
+The peak rate, separate machines, other faults, a cold start into full load, and the commits after those named above.
