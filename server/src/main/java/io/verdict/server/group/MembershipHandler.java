@@ -74,6 +74,8 @@ final class MembershipHandler {
       reply.sendError(Errors.INVALID_SESSION_TIMEOUT);
       return;
     }
+    boolean isRejoin =
+        data.memberId().isEmpty() && ClassicMembership.mayRejoinInBackground(request);
     callCoordinator(
         data.groupId(),
         reply,
@@ -86,14 +88,32 @@ final class MembershipHandler {
                   return groups.classicGroupJoin(
                       client, data, future, /* topologyCleanupHandled= */ true);
                 },
-                result);
+                isRejoin ? trackRejoin(coordinator, data, result) : result);
           } else {
             result.sendError(Errors.COORDINATOR_NOT_AVAILABLE);
           }
         });
   }
 
+  /** The client learns its new member id only once the next coordinator would check it too. */
+  private static Reply<JoinGroupResponseData> trackRejoin(
+      PartitionCoordinator coordinator,
+      JoinGroupRequestData data,
+      Reply<JoinGroupResponseData> reply) {
+    return new Reply<>(
+        response -> {
+          if (response.memberId().isEmpty()) {
+            reply.sendResult(response);
+          } else {
+            coordinator.getOwnership().trackClassicRejoin(data, response.memberId());
+            coordinator.sendAfterCheckpoint(response, reply);
+          }
+        },
+        reply.errorFactory());
+  }
+
   void syncGroup(SyncGroupRequestData data) {
+    ClassicMembership.recordSync(request);
     Reply<SyncGroupResponseData> reply =
         new Reply<>(
             request::sendResponse,
@@ -131,6 +151,7 @@ final class MembershipHandler {
   }
 
   void leaveGroup(LeaveGroupRequestData data) {
+    ClassicMembership.recordLeave(request);
     short version = request.getVersion();
     if (version < FIRST_BATCHED_LEAVE_VERSION) {
       data.setMembers(List.of(new MemberIdentity().setMemberId(data.memberId())));
@@ -220,8 +241,23 @@ final class MembershipHandler {
                             request.getConnection().isJavaClient(),
                             () -> groups.consumerGroupHeartbeat(client, data));
                   },
-                  result));
+                  storeFencing(coordinator, data, result)));
     }
+  }
+
+  /** Delays the response to a heartbeat that adds a fencing to the checkpoint or removes one. */
+  private static <T> Reply<T> storeFencing(
+      PartitionCoordinator coordinator, ConsumerGroupHeartbeatRequestData data, Reply<T> reply) {
+    boolean wasFenced = coordinator.getOwnership().awaitsRejoin(data);
+    return new Reply<>(
+        response -> {
+          if (wasFenced || coordinator.getOwnership().awaitsRejoin(data)) {
+            coordinator.sendAfterCheckpoint(response, reply);
+          } else {
+            reply.sendResult(response);
+          }
+        },
+        reply.errorFactory());
   }
 
   /**

@@ -51,6 +51,9 @@ final class PartitionCoordinator {
 
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The responses that need a checkpoint share one per interval. */
+  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** The wait is short, because a connection's heartbeats queue behind its OffsetFetch. */
   private static final int MAX_OUTCOME_POLL_COUNT = 100;
 
@@ -66,7 +69,7 @@ final class PartitionCoordinator {
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
-  private final PartitionOwnership ownership = new PartitionOwnership();
+  private final PartitionOwnership ownership;
   private final OffsetRetention retention;
   private final CoordinatorTimers timers;
   private final PatternResolver resolver;
@@ -104,6 +107,7 @@ final class PartitionCoordinator {
     this.log = new OffsetsLog(keyedLog, heap::getLimitBytes, this::close);
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
+    this.ownership = new PartitionOwnership(context.loop());
     this.producerConnections = new ProducerConnections(context.loop());
     this.joinBudget = new JoinBudget(context.loop(), heap::getLimitBytes);
     this.conflicts =
@@ -141,7 +145,7 @@ final class PartitionCoordinator {
         sessions);
     groups.onLoaded(topics);
     sessions.finishLoading();
-    ownership.finishLoading();
+    ownership.finishLoading(sessions.getCheckpointEntries());
     isLoaded = true;
     deleteOffsets(List.copyOf(deletedTopics));
   }
@@ -259,6 +263,21 @@ final class PartitionCoordinator {
         error -> response.completeExceptionally(error.exception()));
   }
 
+  /** Sends {@code response} once a committed checkpoint has the current rejoins. */
+  <T> void sendAfterCheckpoint(T response, Reply<T> reply) {
+    EventLoop loop = context.loop();
+    loop.schedule(
+        Math.floorMod(-loop.getMonotonicNanos(), CHECKPOINT_INTERVAL_NANOS),
+        () -> {
+          if (!isActive()) {
+            reply.sendError(Errors.NOT_COORDINATOR);
+          } else if (admitWrite(reply)) {
+            appendCheckpoint();
+            sendAfterCommit(response, reply);
+          }
+        });
+  }
+
   /** Runs {@code operation}, whose records take effect only if the transaction commits. */
   <T> void executeTransactionalWrite(
       TransactionId transactionId,
@@ -361,10 +380,14 @@ final class PartitionCoordinator {
       // An isolated leader never hears of its successor, and its clients must look for that one.
       close();
     } else if (error == ErrorCode.NONE) {
-      byte[] checkpoint = sessions.pollCheckpoint();
-      if (checkpoint != null) {
-        log.appendCheckpoint(checkpoint, context.loop().getWallClockMillis());
-      }
+      appendCheckpoint();
+    }
+  }
+
+  private void appendCheckpoint() {
+    byte[] checkpoint = sessions.pollCheckpoint(ownership.listCheckpointEntries());
+    if (checkpoint != null) {
+      log.appendCheckpoint(checkpoint, context.loop().getWallClockMillis());
     }
   }
 

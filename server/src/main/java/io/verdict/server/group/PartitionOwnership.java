@@ -1,20 +1,24 @@
 package io.verdict.server.group;
 
+import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.group.Rejoin.Kind;
+import io.verdict.server.group.Rejoin.PartitionKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.FencedMemberEpochException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -28,7 +32,7 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a KIP-848 member's transactional offsets for input that it did not poll as the owner.
+ * Refuses a member's transactional offsets for input that it did not poll as the owner.
  *
  * <p>Kafka's state machine accepts any offset with the current member epoch. That is insufficient,
  * because a client's background thread rejoins, and so renews the epoch, while the application
@@ -41,16 +45,29 @@ import org.jspecify.annotations.Nullable;
  *       refused, which makes the application rewind that partition. Refusing more would block an
  *       application that seeks and never fetches offsets.
  * </ul>
+ *
+ * <p>Only the second rule applies to a {@link ClassicMembership}, whose fetches never count. A
+ * rejoin reaches the next coordinator in the session checkpoint, until an assignment record carries
+ * it.
  */
 final class PartitionOwnership {
-  /** In an assignment record, carries {@link Rejoin#needsValidation} to the next coordinator. */
-  private static final RawTaggedField STALE_INPUT_TAG = new RawTaggedField(10_000, new byte[0]);
+  /** The field of an assignment record that has {@link Rejoin#encodeProgress}. */
+  private static final int STALE_INPUT_TAG = 10_000;
+
+  /** How long the session checkpoint keeps a KIP-848 member that has not rejoined. */
+  private static final long CHECKPOINT_RETENTION_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Remaining times are rounded up to this, so that the checkpoint rarely changes. */
+  private static final long CHECKPOINT_RESOLUTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final String CHECKPOINT_KEY_PREFIX = "rejoin:";
 
   private static final int MAX_REJOIN_COUNT = 1_000;
 
   /** Bounds the heap of {@link #rejoins}, whose keys can come from refused requests. */
   private static final int MAX_KEY_LENGTH = 1_200;
 
+  private final Clock clock;
   private final Map<MemberKey, Member> members = new HashMap<>();
 
   /** Oldest first. Most members that leave never rejoin, so the size is limited. */
@@ -58,30 +75,11 @@ final class PartitionOwnership {
 
   private record MemberKey(String groupId, String memberId) {}
 
-  private record PartitionKey(Uuid topicId, int index) {}
-
   private record Member(
       ConsumerGroupCurrentMemberAssignmentValue assignment, Set<PartitionKey> ownedPartitions) {}
 
-  /** The state of a member id from its fencing or departure. */
-  private static final class Rejoin {
-    /** The offsets that the member has since fetched as their partitions' owner. */
-    final Map<PartitionKey, Long> fetchedOffsets = new HashMap<>();
-
-    /** The partitions whose first transaction since the rejoin was admitted or refused. */
-    final Set<PartitionKey> checkedPartitions = new HashSet<>();
-
-    boolean mayHaveStaleInput;
-    boolean hasAdmittedTransaction;
-    boolean hasLeftAfterRefusal;
-    @Nullable TransactionId advancingTransactionId;
-
-    /** Null unless the latest transaction was refused. */
-    @Nullable TransactionId refusedTransactionId;
-
-    boolean needsValidation() {
-      return mayHaveStaleInput && !hasAdmittedTransaction && !hasLeftAfterRefusal;
-    }
+  PartitionOwnership(Clock clock) {
+    this.clock = clock;
   }
 
   /** Must receive each record that is replayed or appended. */
@@ -99,19 +97,79 @@ final class PartitionOwnership {
     Rejoin rejoin = rejoins.get(key);
     if (rejoin != null) {
       rejoin.fetchedOffsets.keySet().retainAll(getOwnedPartitions(key));
-      if (record.value() == null) {
+      Member member = members.get(key);
+      if (member == null) {
         rejoin.checkedPartitions.clear();
+      } else if (findStoredProgress(member.assignment()) != null) {
+        rejoin.deadlineNanos = clock.getMonotonicNanos();
       }
     }
   }
 
-  void finishLoading() {
+  /**
+   * {@code checkpointEntries} may also have keys that {@link #listCheckpointEntries} did not add.
+   */
+  void finishLoading(Map<String, Long> checkpointEntries) {
     members.forEach(
         (key, member) -> {
-          if (hasStaleInputTag(member.assignment())) {
-            startRejoin(key, /* mayHaveStaleInput= */ true);
+          byte[] progress = findStoredProgress(member.assignment());
+          if (progress != null) {
+            Rejoin rejoin = startRejoin(key, Kind.FENCED, 0);
+            rejoin.restoreProgress(progress);
+            rejoin.fetchedOffsets.keySet().retainAll(member.ownedPartitions());
           }
         });
+    checkpointEntries.forEach(
+        (entryKey, remainingNanos) -> {
+          if (entryKey.startsWith(CHECKPOINT_KEY_PREFIX)) {
+            String[] fields = entryKey.split(":", 4);
+            int groupIdLength = Integer.parseInt(fields[2]);
+            MemberKey key =
+                new MemberKey(
+                    fields[3].substring(0, groupIdLength), fields[3].substring(groupIdLength));
+            Kind kind = Kind.valueOf(fields[1]);
+            // A member can be fenced again after its assignment record was written.
+            if (kind == Kind.FENCED || !rejoins.containsKey(key)) {
+              startRejoin(key, kind, remainingNanos);
+            }
+          }
+        });
+  }
+
+  /** Returns the remaining time of each rejoin that no assignment record carries. */
+  Map<String, Long> listCheckpointEntries() {
+    long nowNanos = clock.getMonotonicNanos();
+    Map<String, Long> entries = new HashMap<>();
+    rejoins.forEach(
+        (key, rejoin) -> {
+          long remainingNanos = rejoin.deadlineNanos - nowNanos;
+          if (remainingNanos > 0
+              && !rejoin.hasLeftAfterRefusal
+              && entries.size() < MAX_REJOIN_COUNT) {
+            entries.put(
+                CHECKPOINT_KEY_PREFIX
+                    + rejoin.getKind()
+                    + ":"
+                    + key.groupId().length()
+                    + ":"
+                    + key.groupId()
+                    + key.memberId(),
+                remainingNanos + Math.floorMod(-remainingNanos, CHECKPOINT_RESOLUTION_NANOS));
+          }
+        });
+    return entries;
+  }
+
+  /**
+   * Starts the checks of the member that {@code join} created. They end after its poll interval,
+   * because a client whose application has not polled by then leaves the group.
+   */
+  void trackClassicRejoin(JoinGroupRequestData join, String memberId) {
+    long durationMillis = (long) join.rebalanceTimeoutMs() + join.sessionTimeoutMs();
+    startRejoin(
+        new MemberKey(join.groupId(), memberId),
+        Kind.CLASSIC,
+        TimeUnit.MILLISECONDS.toNanos(durationMillis));
   }
 
   /** Runs {@code operation}, which is the state machine's step for {@code request}. */
@@ -127,7 +185,7 @@ final class PartitionOwnership {
       if (request.memberEpoch() < 0) {
         trackDeparture(key, isJavaClient);
       } else {
-        startRejoin(key, /* mayHaveStaleInput= */ true);
+        startRejoin(key, Kind.FENCED, CHECKPOINT_RETENTION_NANOS);
       }
       throw e;
     }
@@ -136,6 +194,14 @@ final class PartitionOwnership {
       return result;
     }
     return updateStaleInputTag(key, result);
+  }
+
+  /** Returns whether the member was fenced, and only the checkpoint records that. */
+  boolean awaitsRejoin(ConsumerGroupHeartbeatRequestData request) {
+    Rejoin rejoin = rejoins.get(new MemberKey(request.groupId(), request.memberId()));
+    return rejoin != null
+        && rejoin.needsValidation()
+        && clock.getMonotonicNanos() < rejoin.deadlineNanos;
   }
 
   /** Must receive each fetch of stable offsets. */
@@ -173,7 +239,7 @@ final class PartitionOwnership {
    */
   void validateCommit(TransactionId transactionId, TxnOffsetCommitRequestData request) {
     MemberKey key = new MemberKey(request.groupId(), request.memberId());
-    if (!members.containsKey(key)) {
+    if (!members.containsKey(key) && !rejoins.containsKey(key)) {
       return;
     }
     Map<PartitionKey, Long> offsets = new HashMap<>();
@@ -184,7 +250,7 @@ final class PartitionOwnership {
             partition.committedOffset());
       }
     }
-    if (!getOwnedPartitions(key).containsAll(offsets.keySet())
+    if ((members.containsKey(key) && !getOwnedPartitions(key).containsAll(offsets.keySet()))
         || !admitAfterRejoin(key, transactionId, offsets)) {
       throw Errors.ILLEGAL_GENERATION.exception();
     }
@@ -199,25 +265,12 @@ final class PartitionOwnership {
     if (transactionId.equals(rejoin.refusedTransactionId)) {
       return false;
     }
-    if (!rejoin.mayHaveStaleInput || rejoin.hasLeftAfterRefusal) {
+    if (!rejoin.needsValidation()
+        || (rejoin.isClassic && clock.getMonotonicNanos() > rejoin.deadlineNanos)) {
       rejoins.remove(key);
       return true;
     }
-    Set<PartitionKey> uncheckedPartitions = new HashSet<>(offsets.keySet());
-    uncheckedPartitions.removeAll(rejoin.checkedPartitions);
-    rejoin.checkedPartitions.addAll(uncheckedPartitions);
-    // A fetch alone does not show a poll: Consumer.position() also sends one.
-    if (rejoin.fetchedOffsets.entrySet().stream()
-        .anyMatch(fetched -> offsets.getOrDefault(fetched.getKey(), 0L) > fetched.getValue())) {
-      rejoin.advancingTransactionId = transactionId;
-    }
-    boolean isAdmitted =
-        uncheckedPartitions.isEmpty()
-            || (transactionId.equals(rejoin.advancingTransactionId)
-                && rejoin.fetchedOffsets.keySet().containsAll(uncheckedPartitions));
-    rejoin.hasAdmittedTransaction |= isAdmitted;
-    rejoin.refusedTransactionId = isAdmitted ? null : transactionId;
-    return isAdmitted;
+    return rejoin.admitOffsets(transactionId, offsets);
   }
 
   /**
@@ -229,19 +282,18 @@ final class PartitionOwnership {
     if (!isJavaClient) {
       rejoins.remove(key);
     } else if (rejoin == null || rejoin.refusedTransactionId == null) {
-      startRejoin(key, /* mayHaveStaleInput= */ false);
+      startRejoin(key, Kind.DEPARTED, CHECKPOINT_RETENTION_NANOS);
     } else {
       // Resubscribing rewinds every partition, and must not cause another refusal.
       rejoin.hasLeftAfterRefusal = true;
     }
   }
 
-  private void startRejoin(MemberKey key, boolean mayHaveStaleInput) {
+  private Rejoin startRejoin(MemberKey key, Kind kind, long durationNanos) {
+    Rejoin rejoin = new Rejoin(kind, clock.getMonotonicNanos() + durationNanos);
     if (key.groupId().length() + key.memberId().length() > MAX_KEY_LENGTH) {
-      return;
+      return rejoin;
     }
-    Rejoin rejoin = new Rejoin();
-    rejoin.mayHaveStaleInput = mayHaveStaleInput;
     rejoins.remove(key);
     if (rejoins.size() >= MAX_REJOIN_COUNT + members.size()) {
       rejoins.keySet().stream()
@@ -250,6 +302,7 @@ final class PartitionOwnership {
           .ifPresent(rejoins::remove);
     }
     rejoins.put(key, rejoin);
+    return rejoin;
   }
 
   /** Appends an assignment record to {@code result} if the latest one has an outdated tag. */
@@ -267,14 +320,14 @@ final class PartitionOwnership {
       }
     }
     Rejoin rejoin = rejoins.get(key);
-    boolean needsTag = rejoin != null && rejoin.needsValidation();
-    if (latest == null || hasStaleInputTag(latest) == needsTag) {
+    byte[] progress = rejoin != null && rejoin.needsValidation() ? rejoin.encodeProgress() : null;
+    if (latest == null || Arrays.equals(progress, findStoredProgress(latest))) {
       return result;
     }
     // duplicate() omits unknown tagged fields.
     ConsumerGroupCurrentMemberAssignmentValue updated = latest.duplicate();
-    if (needsTag) {
-      updated.unknownTaggedFields().add(STALE_INPUT_TAG);
+    if (progress != null) {
+      updated.unknownTaggedFields().add(new RawTaggedField(STALE_INPUT_TAG, progress));
     }
     List<CoordinatorRecord> records = new ArrayList<>(result.records());
     records.add(CoordinatorRecord.record(recordKey, new ApiMessageAndVersion(updated, (short) 0)));
@@ -291,8 +344,13 @@ final class PartitionOwnership {
     return member == null ? Set.of() : member.ownedPartitions();
   }
 
-  private static boolean hasStaleInputTag(ConsumerGroupCurrentMemberAssignmentValue assignment) {
-    return assignment.unknownTaggedFields().contains(STALE_INPUT_TAG);
+  private static byte @Nullable [] findStoredProgress(
+      ConsumerGroupCurrentMemberAssignmentValue assignment) {
+    return assignment.unknownTaggedFields().stream()
+        .filter(field -> field.tag() == STALE_INPUT_TAG)
+        .map(RawTaggedField::data)
+        .findFirst()
+        .orElse(null);
   }
 
   private static Set<PartitionKey> collectPartitions(

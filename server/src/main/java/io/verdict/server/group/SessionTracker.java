@@ -46,7 +46,7 @@ final class SessionTracker {
 
   /** The stored form. The tag is the format version. */
   sealed interface Checkpoint {
-    /** The remaining time by timer key. */
+    /** The remaining time by timer key or rejoin key. Readers ignore unknown keys. */
     @Tag(1)
     record Version1(Map<String, Long> remainingNanos) implements Checkpoint {}
   }
@@ -57,6 +57,10 @@ final class SessionTracker {
 
   void restoreCheckpoint(byte[] checkpoint) {
     storedRemainingNanos = ((Checkpoint.Version1) CODEC.decode(checkpoint)).remainingNanos();
+  }
+
+  Map<String, Long> getCheckpointEntries() {
+    return storedRemainingNanos;
   }
 
   void finishLoading() {
@@ -91,7 +95,7 @@ final class SessionTracker {
   }
 
   /** Returns a checkpoint that the caller must append, or null if the last one still holds. */
-  byte @Nullable [] pollCheckpoint() {
+  byte @Nullable [] pollCheckpoint(Map<String, Long> rejoinEntries) {
     long nowNanos = clock.getMonotonicNanos();
     endedSessions.values().removeIf(endNanos -> nowNanos - endNanos > ENDED_RETENTION_NANOS);
     Map<String, Long> remainingNanos = new TreeMap<>();
@@ -103,6 +107,7 @@ final class SessionTracker {
             remainingNanos.put(key, session.deadlineNanos() - nowNanos);
           }
         });
+    remainingNanos.putAll(rejoinEntries);
     if (remainingNanos.equals(storedRemainingNanos)) {
       return null;
     }

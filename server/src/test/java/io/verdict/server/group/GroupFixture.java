@@ -84,6 +84,7 @@ final class GroupFixture {
   final VerdictAdmin admin;
   final EventLoop clientLoop;
   String clientSoftwareName = "";
+  int correlationId = 1;
   private final SimulatedProcess[] processes = new SimulatedProcess[NODE_COUNT];
   private final SimulatedDisk[] disks = new SimulatedDisk[NODE_COUNT];
   private final Node[] nodes = new Node[NODE_COUNT];
@@ -228,7 +229,7 @@ final class GroupFixture {
   <T extends ApiMessage> CompletableFuture<T> sendRequest(
       int nodeId, ApiMessage data, int version, boolean followsApiVersions) {
     ApiKeys apiKey = ApiKeys.forId(data.apiKey());
-    RequestHeader header = new RequestHeader(apiKey, (short) version, "test", 1);
+    RequestHeader header = new RequestHeader(apiKey, (short) version, "test", correlationId);
     ByteBuffer frame =
         RequestUtils.serialize(header.data(), header.headerVersion(), data, (short) version);
     CompletableFuture<T> result = new CompletableFuture<>();

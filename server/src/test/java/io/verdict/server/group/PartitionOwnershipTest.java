@@ -18,7 +18,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionOwnershipTest {
   private final GroupFixture fixture = new GroupFixture();
@@ -128,8 +127,6 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "kip848-paused-member-commits-after-rejoin: a fencing is stored only at the rejoin")
   void refusesFencedMemberThatRejoinsAtNextCoordinator() {
     fencePausedMember();
     fixture.failOverCoordinator();
@@ -137,12 +134,13 @@ class PartitionOwnershipTest {
     assertThat(commitOffset(joinGroup("paused"), 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
-  @Test
-  @ExpectedToFail("classic-member-commits-after-background-rejoin: a rejoined member has a new id")
-  void commitsInputOfRejoinedClassicMemberOnce() {
-    fixture.joinGroup();
-    fixture.simulator.runFor(Duration.ofSeconds(50));
-    Member rejoined = fixture.joinGroup();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsInputOfRejoinedClassicMemberOnce(boolean failOver) {
+    Member rejoined = replaceExpiredClassicMember(/* isSameClient= */ true);
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
     fixture.waitForStableOffset();
 
     Errors staleInputError = commitOffset(rejoined, 3);
@@ -152,7 +150,6 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  @ExpectedToFail("kip848-second-stale-transaction-commits: checked partitions are not stored")
   void refusesStalePartitionAtNextCoordinator() {
     Member member = rejoinAfterSessionTimeout();
     fetchOffset(member);
@@ -161,6 +158,32 @@ class PartitionOwnershipTest {
     fixture.failOverCoordinator();
 
     assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsFetchedPartitionAtNextCoordinator() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsRestartedClassicMember() {
+    Member restarted = replaceExpiredClassicMember(/* isSameClient= */ false);
+
+    assertThat(commitOffset(restarted, 3)).isEqualTo(Errors.NONE);
+  }
+
+  /** Only the correlation id distinguishes a librdkafka client that reconnects from a new one. */
+  private Member replaceExpiredClassicMember(boolean isSameClient) {
+    fixture.clientSoftwareName = "librdkafka";
+    fixture.joinGroup();
+    fixture.simulator.runFor(Duration.ofSeconds(50));
+    fixture.correlationId = isSameClient ? 7 : 2;
+    return fixture.joinGroup();
   }
 
   private Member rejoinAfterSessionTimeout() {

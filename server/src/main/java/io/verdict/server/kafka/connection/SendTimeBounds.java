@@ -37,6 +37,11 @@ public final class SendTimeBounds {
     return new RequestOrder(clock.applyAsLong(provenBound), sessionId, sequence);
   }
 
+  /** Returns how many requests the connection has started, including the running one. */
+  public long getRequestCount() {
+    return sequence;
+  }
+
   /** Returns whether the running request may have been sent before {@code groupId} was created. */
   public boolean mayPrecedePartition(int groupId) {
     return groupId >= provenBound.nextGroupId();
