@@ -91,10 +91,10 @@ final class RecoverCommand implements Callable<Integer> {
           + " Restart every broker and client afterwards.";
     }
     return GroupIds.isPartition(groupId)
-        ? "Partitions: the latest records may be lost and their offsets reused, so a committed"
-            + " transaction may be incomplete, and a consumer group may skip new records."
-            + " Stop all clients before the recovery. Before you start them, reset each committed"
-            + " offset beyond its partition's end: see \"A lost quorum\" in docs/operations.md."
+        ? "Partitions: the latest records may be lost, so a committed transaction may be"
+            + " incomplete. New records get far higher offsets. Below cluster version 3 they reuse"
+            + " the lost offsets instead, and consumers may skip them:"
+            + " see \"A lost quorum\" in docs/operations.md."
         : "State log: the latest decisions, keys and epochs may be lost, so a handle may"
             + " get the error OUTCOME_LOST. Restart every producer, and"
             + " reconcile the last checkouts before the failure. "

@@ -27,6 +27,9 @@ public record PartitionMetadata(
     int leaderId,
     long leaderIncarnationId,
     int leaderEpoch) {
+  /** A log whose first entry has this leader epoch, or a later one, replaces a lost log. */
+  public static final int MIN_RECREATION_EPOCH = 10_000;
+
   /** Returns whether replicas that are not among the targets still have to be removed. */
   public boolean isReassigning() {
     return replicaNodeIds.length != targetNodeIds.length;

@@ -6,7 +6,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A log entry without records. It takes no offset. */
+/** A log entry without records. */
 sealed interface ControlEntry {
 
   /** The first byte of a control entry; no {@link WriteKind} has this ordinal. */
@@ -52,6 +52,10 @@ sealed interface ControlEntry {
   /** Advances the log start offset to {@code endOffset}, and sets the time of the compacted log. */
   @Tag(11)
   record DeleteRecords(long endOffset, long timeMillis) implements ControlEntry {}
+
+  /** Raises the next offset to {@code endOffset}, which adds one of the {@link OffsetGaps}. */
+  @Tag(20)
+  record SkipOffsets(long endOffset) implements ControlEntry {}
 
   static boolean isControlEntry(byte[] payload) {
     return payload[0] == PREFIX;

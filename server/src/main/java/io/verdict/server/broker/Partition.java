@@ -5,6 +5,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.OffsetsTopic;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Versions;
@@ -350,11 +351,18 @@ public final class Partition {
       minCheckId = context.producers().getNextCheckId();
     } else if (entry instanceof ControlEntry.DeferTransactions && leader != null) {
       notifyChange();
+    } else if (entry instanceof ControlEntry.SkipOffsets && leader != null) {
+      leader.completePendingWrites(replica.getAppliedIndex(), context.loop().getMonotonicNanos());
+      notifyChange();
     }
   }
 
   /** The replica's callbacks, kept out of the partition's public methods. */
   private final class Machine implements StateMachine {
+    /** A skip that this replica appended as a leader that did not serve yet. */
+    private @Nullable AppendedSkip earlySkip;
+
+    private record AppendedSkip(long term, long index, ControlEntry.SkipOffsets entry) {}
 
     Partition getPartition() {
       return Partition.this;
@@ -401,8 +409,36 @@ public final class Partition {
     }
 
     @Override
+    public byte @Nullable [] createRecoveryCommand() {
+      if (isInternal || !context.supportsVersion(Versions.V3)) {
+        return null;
+      }
+      var skip =
+          new ControlEntry.SkipOffsets(
+              OffsetGaps.computeUnusedOffset(context.loop().getWallClockMillis()));
+      long index = replica.getLastIndex() + 1;
+      if (leader == null) {
+        earlySkip = new AppendedSkip(replica.getTerm(), index, skip);
+      } else {
+        leader.trackSkip(index, skip);
+      }
+      return skip.encodeEntry();
+    }
+
+    @Override
+    public byte @Nullable [] createFirstCommand() {
+      boolean replacesLostLog =
+          replica.getLastIndex() == 0
+              && replica.getTerm() >= PartitionMetadata.MIN_RECREATION_EPOCH;
+      return replacesLostLog ? createRecoveryCommand() : null;
+    }
+
+    @Override
     public void onLeadershipGained() {
       leader = new PartitionLeader(context, replica, Partition.this, state);
+      if (earlySkip != null && earlySkip.term() == replica.getTerm()) {
+        leader.trackSkip(earlySkip.index(), earlySkip.entry());
+      }
       leader.inheritTransactions();
       notifyChange();
     }

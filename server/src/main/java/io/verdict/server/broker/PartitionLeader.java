@@ -151,6 +151,12 @@ final class PartitionLeader {
     return replica.hasReserveForCopy();
   }
 
+  /** Continues after {@code skip}, which this leader epoch has at {@code index} of its log. */
+  void trackSkip(long index, ControlEntry.SkipOffsets skip) {
+    nextOffset = Math.max(nextOffset, skip.endOffset());
+    lastWriteIndex = index;
+  }
+
   /** Gives a deferred batch the next offsets. */
   void appendCopy(WriteEntry original) {
     Tracer.recordPosition(original.getTransactionId(), getGroupId(), nextOffset);
@@ -312,6 +318,11 @@ final class PartitionLeader {
     if (pending != null && pending.lastBaseOffset() == write.getBaseOffset()) {
       pendingSequences.remove(write.getProducerId());
     }
+    completePendingWrites(index, nowNanos);
+  }
+
+  /** Completes what waits for an applied entry that has advanced the next offset. */
+  void completePendingWrites(long index, long nowNanos) {
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().index() <= index) {
       PendingWrite completed = pendingWrites.removeFirst();
       if (completed.baseOffset() != WriteCallback.UNKNOWN_OFFSET) {

@@ -60,6 +60,9 @@ public final class PartitionReader {
     if (offset >= partition.getLastStableOffset()) {
       return ReadResult.createEmpty(Status.OK, offset);
     }
+    if (skipGap(offset) > offset) {
+      return ReadResult.createEmpty(Status.OK, skipGap(offset));
+    }
     AbortedRange range = getRecentAbortedRange(0);
     return range.containsOffset(offset) && !isCompacted(offset)
         ? collectCachedBatches(offset, maxBytes, range)
@@ -150,6 +153,10 @@ public final class PartitionReader {
   /** Visits the applied writes that overlap a range, and reports whether all could be read. */
   void scanWrites(
       long startOffset, long endOffset, Consumer<WriteEntry> visitor, Consumer<Boolean> callback) {
+    if (startOffset < endOffset && skipGap(startOffset) >= endOffset) {
+      callback.accept(true);
+      return;
+    }
     readWrites(
         startOffset,
         SCAN_READ_BYTES,
@@ -166,6 +173,10 @@ public final class PartitionReader {
             callback.accept(true);
           }
         });
+  }
+
+  private long skipGap(long offset) {
+    return partition.getState().gaps.skipGap(offset);
   }
 
   private boolean isCompacted(long offset) {
@@ -328,7 +339,7 @@ public final class PartitionReader {
     }
 
     void scanFrom(long offset) {
-      long startOffset = Math.max(offset, partition.getLogStartOffset());
+      long startOffset = skipGap(Math.max(offset, partition.getLogStartOffset()));
       if (startOffset >= endOffset) {
         callback.accept(TimestampOffset.createAbsent(Status.OK));
       } else {

@@ -76,6 +76,24 @@ sealed interface PartitionSnapshot {
     }
   }
 
+  /** The format of a partition that has skipped offsets. */
+  @Tag(4)
+  record Version4(Version3 contiguous, List<OffsetGaps.Gap> gaps) implements PartitionSnapshot {
+    @Override
+    public Version1 base() {
+      return contiguous.base();
+    }
+
+    @Override
+    public CompactedLog.Stored compactedLog() {
+      return contiguous.compactedLog();
+    }
+  }
+
+  default List<OffsetGaps.Gap> gaps() {
+    return List.of();
+  }
+
   default CompactedLog.Stored compactedLog() {
     return CompactedLog.Stored.EMPTY;
   }

@@ -22,6 +22,7 @@ final class PartitionState {
   final AbortedBatches abortedBatches;
   final KeyedRecords keyedRecords;
   final CompactedLog compactedLog;
+  final OffsetGaps gaps;
 
   /** No snapshot has these, since no transaction from a snapshot is deferred for them. */
   final CommittedBatches committedBatches = new CommittedBatches();
@@ -54,6 +55,10 @@ final class PartitionState {
   PartitionState(byte[] snapshotData, long nowNanos, long fallbackTimeoutNanos) {
     PartitionSnapshot decoded = PartitionSnapshot.decodeSnapshot(snapshotData);
     compactedLog = new CompactedLog(decoded.compactedLog(), nowNanos);
+    gaps = new OffsetGaps(decoded.gaps());
+    if (decoded instanceof PartitionSnapshot.Version4 version4) {
+      decoded = version4.contiguous();
+    }
     if (decoded instanceof PartitionSnapshot.Version3 version3) {
       decoded = version3.uncompacted();
     }
@@ -112,8 +117,11 @@ final class PartitionState {
     PartitionSnapshot.Version2 version2 =
         new PartitionSnapshot.Version2(
             base, transactions.stream().map(PartitionTransaction::toStoredDetail).toList());
-    if (compactedLog.getEndOffset() > 0) {
-      return encodeSnapshot(new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm()));
+    List<OffsetGaps.Gap> storedGaps = gaps.listGaps();
+    if (compactedLog.getEndOffset() > 0 || !storedGaps.isEmpty()) {
+      var version3 = new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm());
+      return encodeSnapshot(
+          storedGaps.isEmpty() ? version3 : new PartitionSnapshot.Version4(version3, storedGaps));
     }
     return encodeSnapshot(usesSnapshotVersion2 ? version2 : base);
   }
@@ -283,6 +291,9 @@ final class PartitionState {
           transaction.needsLeadershipCheck = true;
         }
       }
+    } else if (entry instanceof ControlEntry.SkipOffsets skip && skip.endOffset() > nextOffset) {
+      gaps.addGap(nextOffset, skip.endOffset());
+      nextOffset = skip.endOffset();
     } else if (entry instanceof ControlEntry.DropProducers drop) {
       drop.producers().forEach(this::dropProducer);
     } else if (entry instanceof ControlEntry.DeferTransactions deferral) {

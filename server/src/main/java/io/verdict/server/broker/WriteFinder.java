@@ -142,9 +142,9 @@ final class WriteFinder {
 
   /** The log is read forwards, so the pass moves backwards in windows of doubling length. */
   private void searchWindow(List<Search> searches, long maxEndOffset, long offsetCount) {
+    long searchEndOffset = searches.stream().mapToLong(search -> search.endOffset).max().orElse(0);
     long endOffset =
-        Math.min(
-            maxEndOffset, searches.stream().mapToLong(search -> search.endOffset).max().orElse(0));
+        partition.getState().gaps.skipGapBackward(Math.min(maxEndOffset, searchEndOffset));
     long startOffset = Math.max(partition.getFirstWriteOffset(), endOffset - offsetCount);
     if (startOffset >= endOffset) {
       endPass(searches, /* isComplete= */ true);

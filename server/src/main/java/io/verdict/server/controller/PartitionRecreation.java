@@ -69,6 +69,10 @@ final class PartitionRecreation {
         brokers.stream()
             .map(broker -> new ReplicaId(broker.nodeId(), broker.directoryId()))
             .toList());
-    changes.setLeader(groupId, nodeIds[0], brokers.get(0).incarnationId(), lost.leaderEpoch() + 1);
+    changes.setLeader(
+        groupId,
+        nodeIds[0],
+        brokers.get(0).incarnationId(),
+        Math.max(lost.leaderEpoch() + 1, PartitionMetadata.MIN_RECREATION_EPOCH));
   }
 }

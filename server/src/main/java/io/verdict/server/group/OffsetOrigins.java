@@ -10,7 +10,8 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 
 /**
  * Stores the partition's Raft group id with each committed offset. A recovery replaces a lost
- * partition by an empty log with a higher group id, in which an earlier offset would skip records.
+ * partition by an empty log with a higher group id. Below cluster version 3 its records start at
+ * offset 0, so an earlier offset would skip some.
  */
 final class OffsetOrigins {
   /** Far above Kafka's tags. Readers ignore an unknown tag. */

@@ -326,6 +326,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     if (selection instanceof Election) {
       stopLeading(); // A recovery is logged at the start of a term.
     } else {
+      // This leader may have had a successor among the lost voters.
+      byte[] command = getReplicaLog().getStateMachine().createRecoveryCommand();
+      if (command != null) {
+        leader.appendEntry(LogEntry.Type.COMMAND, command);
+      }
       leader.appendMembership(getReplicaLog().getMembership());
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Iterables;
 import io.verdict.client.Committed;
 import io.verdict.client.ToolRequests;
 import io.verdict.client.Transaction;
@@ -12,61 +13,58 @@ import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.PartitionReader.TimestampOffset;
+import io.verdict.server.broker.ReadResult;
 import io.verdict.server.group.GroupFixture.Member;
 import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
-import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A recovered partition reuses offsets, so a committed offset beyond its end skips records. */
+/** A consumer that has read lost records must get every record written after the recovery. */
 class OffsetRecoveryTest {
+  private static final int NEW_RECORD_COUNT = 20;
+
   private final GroupFixture fixture = new GroupFixture();
-  private final int groupId = requireNonNull(copyMetadata().getTopic(TOPIC)).groupIds()[0];
 
   @Test
-  @ExpectedToFail(
-      value = "lagging-survivor-keeps-group-offsets: the recovered partition keeps its group id",
-      withExceptions = AssertionError.class)
-  void rewindsOffsetBeyondTheEndOfALaggingSurvivor() throws IOException {
+  void skipsNoNewRecordAfterARecoveryFromALaggingSurvivor() throws IOException {
     fixture.commitOffset(0);
-    int survivorId = requireNonNull(copyMetadata().getPartition(groupId)).leaderId() % 3 + 1;
-    SimulatedNetwork network = fixture.simulator.getNetwork();
-    network.setInterceptor(
-        (source, target, message) ->
-            target.equals(GroupFixture.getHost(survivorId))
-                    && message instanceof RaftMessage.Append append
-                    && append.groupId() == groupId
-                ? SimulatedNetwork.Interceptor.DROP
-                : 0);
-    commitRecords(9);
+    commitRecords(2);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    int survivorId = getLeaderId() % 3 + 1;
+    dropAppends(survivorId);
+    commitRecords(7);
     fixture.commitOffset(9);
-    fixture.simulator.runFor(Duration.ofMillis(100));
-    fixture.replaceDisks(Stream.of(1, 2, 3).filter(nodeId -> nodeId != survivorId).toList());
-    network.setInterceptor((source, target, message) -> 0);
-    fixture.simulator.runFor(Duration.ofSeconds(5));
 
-    recoverCluster();
-    Preconditions.checkState(fixture.getPartition(survivorId, groupId).getLogEndOffset() == 0);
+    recoverFromSurvivor(survivorId);
 
-    assertThat(fixture.waitForStableOffset()).isZero();
+    assertThat(readOffsets(0)).hasSize(2);
+    checkNewRecordsFollow(fixture.waitForStableOffset());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-commit-undoes-offset-rewind: a commit gets the current log as its origin",
-      withExceptions = AssertionError.class)
-  void keepsRewoundOffsetAfterACommitOfAnEarlierMember() {
+  void skipsNoNewRecordAfterARecoveryFromTheLeader() throws IOException {
+    commitRecords(9);
+
+    recoverFromSurvivor(getLeaderId());
+
+    checkNewRecordsFollow(9);
+    assertThat(readOffsets(0)).hasSize(9 + NEW_RECORD_COUNT);
+  }
+
+  @Test
+  void skipsNoNewRecordAfterACommitOfAnEarlierMember() {
     fixture.commitOffset(4);
     Member member = fixture.joinGroup();
     recreatePartition();
@@ -76,27 +74,107 @@ class OffsetRecoveryTest {
             .setMemberId(member.memberId())
             .setGenerationIdOrMemberEpoch(member.generationId()));
 
-    assertThat(fixture.waitForStableOffset()).isZero();
+    checkNewRecordsFollow(fixture.waitForStableOffset());
+  }
+
+  /** No coordinator can rewind an offset from before release 0.3, or one in a Flink checkpoint. */
+  @Test
+  void skipsNoNewRecordFromAnOffsetWithoutAnOrigin() {
+    commitRecords(9);
+
+    recreatePartition();
+
+    checkNewRecordsFollow(9);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recreated-partition-keeps-group-offsets: releases before 0.3 stored no origin",
-      withExceptions = AssertionError.class)
-  void rewindsOffsetWithoutAnOrigin() {
+  void skipsNoNewRecordAfterASecondLoss() {
     recreatePartition();
-    TopicCatalog topics = TopicCatalog.copyTopics(copyMetadata());
-    OffsetCommitValue value =
-        new OffsetCommitValue()
-            .setTopicId(topics.topicMetadata(TOPIC).orElseThrow().id())
-            .setOffset(9);
+    commitRecords(9);
+    long consumedOffset = Iterables.getLast(readOffsets(0)) + 1;
 
-    OffsetOrigins.rewindOutdatedOffset(
-        CoordinatorRecord.record(
-            new OffsetCommitKey().setTopic(TOPIC), new ApiMessageAndVersion(value, (short) 4)),
-        topics);
+    recreatePartition();
 
-    assertThat(value.offset()).isZero();
+    checkNewRecordsFollow(consumedOffset);
+  }
+
+  @Test
+  void readsAndSearchesAcrossTheGapAfterARestart() {
+    recreatePartition();
+    commitRecords(NEW_RECORD_COUNT);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fixture.getProcess(nodeId).kill();
+      fixture.startNode(nodeId);
+    }
+    fixture.simulator.runFor(Duration.ofSeconds(10));
+
+    List<Long> offsets = readOffsets(9);
+    assertThat(offsets).hasSize(NEW_RECORD_COUNT);
+    CompletableFuture<TimestampOffset> found = new CompletableFuture<>();
+    getLeader().getReader().findOffsetByTimestamp(0, found::complete);
+    assertThat(fixture.awaitResult(found).offset()).isEqualTo(offsets.get(0));
+  }
+
+  private void checkNewRecordsFollow(long consumedOffset) {
+    commitRecords(NEW_RECORD_COUNT);
+    assertThat(readOffsets(consumedOffset)).hasSize(NEW_RECORD_COUNT);
+  }
+
+  /** Returns the offsets of the records that a consumer gets from {@code startOffset}. */
+  private List<Long> readOffsets(long startOffset) {
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    Partition leader = getLeader();
+    List<Long> offsets = new ArrayList<>();
+    for (long offset = startOffset; offset < leader.getLastStableOffset(); ) {
+      CompletableFuture<ReadResult> read = new CompletableFuture<>();
+      leader.getReader().readBatches(offset, 1 << 20, read::complete);
+      ReadResult result = fixture.awaitResult(read);
+      assertThat(result.status()).isEqualTo(ReadResult.Status.OK);
+      for (ByteBuffer batch : result.batches()) {
+        MemoryRecords.readableRecords(batch)
+            .records()
+            .forEach(record -> offsets.add(record.offset()));
+      }
+      offset = result.nextOffset();
+    }
+    offsets.removeIf(offset -> offset < startOffset);
+    return offsets;
+  }
+
+  private void dropAppends(int targetId) {
+    int groupId = getGroupId();
+    fixture
+        .simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                target.equals(GroupFixture.getHost(targetId))
+                        && message instanceof RaftMessage.Append append
+                        && append.groupId() == groupId
+                    ? SimulatedNetwork.Interceptor.DROP
+                    : 0);
+  }
+
+  private void recoverFromSurvivor(int survivorId) throws IOException {
+    fixture.simulator.runFor(Duration.ofMillis(100));
+    fixture.replaceDisks(Stream.of(1, 2, 3).filter(nodeId -> nodeId != survivorId).toList());
+    fixture.simulator.getNetwork().setInterceptor((source, target, message) -> 0);
+    fixture.simulator.runFor(Duration.ofSeconds(5));
+    recoverCluster();
+  }
+
+  private int getGroupId() {
+    return requireNonNull(copyMetadata().getTopic(TOPIC)).groupIds()[0];
+  }
+
+  private int getLeaderId() {
+    return requireNonNull(copyMetadata().getPartition(getGroupId())).leaderId();
+  }
+
+  private Partition getLeader() {
+    return fixture.getPartition(getLeaderId(), getGroupId());
   }
 
   private ClusterMetadata copyMetadata() {
@@ -105,7 +183,7 @@ class OffsetRecoveryTest {
 
   private void recreatePartition() {
     fixture.awaitResult(
-        fixture.admin.performOperationAsync(new RecreatePartitions(List.of(groupId))));
+        fixture.admin.performOperationAsync(new RecreatePartitions(List.of(getGroupId()))));
     fixture.simulator.runFor(Duration.ofSeconds(1));
   }
 
