@@ -90,6 +90,19 @@ public final class KeyedLog {
             ? new WriteRequest(WriteKind.KEYED, NO_TRANSACTION, 0, 0, 0, batch, callback)
             : new WriteRequest(
                 WriteKind.KEYED_TRANSACTIONAL, transactionId, 0, 0, timeoutMillis, batch, callback);
+    appendWrite(request);
+  }
+
+  /** As {@link #appendBatch}, for a native producer. Requires cluster version 3. */
+  public void appendNativeBatch(
+      byte[] batch, TransactionId transactionId, int timeoutMillis, WriteCallback callback) {
+    appendWrite(
+        new WriteRequest(
+            WriteKind.KEYED_NATIVE, transactionId, 0, 0, timeoutMillis, batch, callback));
+  }
+
+  private void appendWrite(WriteRequest request) {
+    byte[] batch = request.batch();
     if (!leader.isActive()) {
       request.refuse(ErrorCode.NOT_LEADER);
     } else if (batch.length > TopicConfig.MAX_MESSAGE_BYTES_LIMIT) {

@@ -333,7 +333,7 @@ public final class Partition {
       writer.deferrals.recordCommittedBatch(write.getProducerId(), write.getBaseOffset());
     }
     if (opened == null) {
-      if (write.getKind() == WriteKind.KEYED_TRANSACTIONAL) {
+      if (write.getKind().isKeyed() && write.getKind().isTransactional()) {
         writer.reportOutcome(state.findTransaction(write.getTransactionId()));
       }
       notifyChange();

@@ -76,17 +76,22 @@ sealed interface PartitionSnapshot {
     }
   }
 
-  /** The format of a partition that has skipped offsets. */
+  /**
+   * The format of a partition with skipped offsets, or with consumer offsets of native producers.
+   *
+   * @param nativeOffsetIds the transactions whose writes are {@link WriteKind#KEYED_NATIVE}
+   */
   @Tag(4)
-  record Version4(Version3 contiguous, List<OffsetGaps.Gap> gaps) implements PartitionSnapshot {
+  record Version4(Version3 previous, List<OffsetGaps.Gap> gaps, List<TransactionId> nativeOffsetIds)
+      implements PartitionSnapshot {
     @Override
     public Version1 base() {
-      return contiguous.base();
+      return previous.base();
     }
 
     @Override
     public CompactedLog.Stored compactedLog() {
-      return contiguous.compactedLog();
+      return previous.compactedLog();
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,10 @@ final class PartitionState {
     PartitionSnapshot decoded = PartitionSnapshot.decodeSnapshot(snapshotData);
     compactedLog = new CompactedLog(decoded.compactedLog(), nowNanos);
     gaps = new OffsetGaps(decoded.gaps());
+    Set<TransactionId> nativeOffsetIds = Set.of();
     if (decoded instanceof PartitionSnapshot.Version4 version4) {
-      decoded = version4.contiguous();
+      nativeOffsetIds = Set.copyOf(version4.nativeOffsetIds());
+      decoded = version4.previous();
     }
     if (decoded instanceof PartitionSnapshot.Version3 version3) {
       decoded = version3.uncompacted();
@@ -76,6 +79,7 @@ final class PartitionState {
       PartitionSnapshot.Transaction stored = snapshot.transactions().get(index);
       PartitionTransaction transaction =
           new PartitionTransaction(stored.id(), stored.isNative(), stored.baseOffsets(), nowNanos);
+      transaction.hasNativeOffsets = nativeOffsetIds.contains(stored.id());
       transaction.needsLeadershipCheck = stored.isNative();
       // A native producer enforces its own timeout, and its failure ends the transaction.
       transaction.deadlineNanos =
@@ -118,10 +122,17 @@ final class PartitionState {
         new PartitionSnapshot.Version2(
             base, transactions.stream().map(PartitionTransaction::toStoredDetail).toList());
     List<OffsetGaps.Gap> storedGaps = gaps.listGaps();
-    if (compactedLog.getEndOffset() > 0 || !storedGaps.isEmpty()) {
-      var version3 = new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm());
-      return encodeSnapshot(
-          storedGaps.isEmpty() ? version3 : new PartitionSnapshot.Version4(version3, storedGaps));
+    List<TransactionId> nativeOffsetIds =
+        transactions.stream()
+            .filter(transaction -> transaction.hasNativeOffsets)
+            .map(transaction -> transaction.id)
+            .toList();
+    var version3 = new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm());
+    if (!storedGaps.isEmpty() || !nativeOffsetIds.isEmpty()) {
+      return encodeSnapshot(new PartitionSnapshot.Version4(version3, storedGaps, nativeOffsetIds));
+    }
+    if (compactedLog.getEndOffset() > 0) {
+      return encodeSnapshot(version3);
     }
     return encodeSnapshot(usesSnapshotVersion2 ? version2 : base);
   }
@@ -209,6 +220,7 @@ final class PartitionState {
 
     boolean isNative = write.getKind() == WriteKind.NATIVE;
     transaction = new PartitionTransaction(id, isNative, new long[] {baseOffset}, nowNanos);
+    transaction.hasNativeOffsets = write.getKind() == WriteKind.KEYED_NATIVE;
     transaction.applyTimeout(write.getTimeoutMillis(), nowNanos);
     transaction.sizeBytes = write.getBatchSize();
     unmarkedTransactions.addTransaction(transaction);

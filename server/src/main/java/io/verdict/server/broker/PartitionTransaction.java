@@ -15,6 +15,9 @@ final class PartitionTransaction {
   /** Native producers send pings, and name their participants in the commit request. */
   final boolean isNative;
 
+  /** Its writes are a native producer's consumer offsets, which are never deferred. */
+  boolean hasNativeOffsets;
+
   /** When this replica applied the first write, or loaded the transaction from a snapshot. */
   final long openNanos;
 

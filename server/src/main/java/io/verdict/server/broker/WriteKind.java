@@ -15,13 +15,18 @@ enum WriteKind {
   /** From this node, for {@link KeyedRecords}, as part of a transaction. */
   KEYED_TRANSACTIONAL,
   /** A copy that gives new offsets to the first deferred batch of its native transaction. */
-  MOVED;
+  MOVED,
+  /**
+   * As {@link #KEYED_TRANSACTIONAL}, but the loss of the native producer aborts the transaction.
+   */
+  KEYED_NATIVE;
 
   boolean isTransactional() {
     return this == NATIVE
         || this == MOVED
         || this == KAFKA_TRANSACTIONAL
-        || this == KEYED_TRANSACTIONAL;
+        || this == KEYED_TRANSACTIONAL
+        || this == KEYED_NATIVE;
   }
 
   boolean isSequenced() {
@@ -29,7 +34,7 @@ enum WriteKind {
   }
 
   boolean isKeyed() {
-    return this == KEYED || this == KEYED_TRANSACTIONAL;
+    return this == KEYED || this == KEYED_TRANSACTIONAL || this == KEYED_NATIVE;
   }
 
   int getSequenceCount(int recordCount) {

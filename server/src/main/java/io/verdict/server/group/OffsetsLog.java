@@ -8,6 +8,7 @@ import io.verdict.server.broker.KeyedRecords.KeyedRecord;
 import io.verdict.server.broker.KeyedRecords.Size;
 import io.verdict.server.broker.KeyedRecords.UnstableBatch;
 import io.verdict.server.broker.RecordBatches;
+import io.verdict.server.broker.WriteCallback;
 import io.verdict.server.group.OffsetsBudget.EncodedRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -108,8 +109,7 @@ final class OffsetsLog {
   void appendCheckpoint(byte[] checkpoint, long timestampMillis) {
     SimpleRecord record =
         new SimpleRecord(Math.max(0, timestampMillis), SessionTracker.RECORD_KEY, checkpoint);
-    appendBatch(
-        Utils.toArray(MemoryRecords.withRecords(Compression.NONE, record).buffer()), null, 0);
+    appendBatch(Utils.toArray(MemoryRecords.withRecords(Compression.NONE, record).buffer()), null);
   }
 
   /**
@@ -168,19 +168,23 @@ final class OffsetsLog {
     return Utils.toArray(MemoryRecords.withRecords(Compression.NONE, elements).buffer());
   }
 
-  void appendBatch(byte[] batch, @Nullable TransactionId transactionId, int timeoutMillis) {
+  void appendBatch(byte[] batch, @Nullable OffsetTransaction transaction) {
     if (!isClosed) {
       appendedBatchCount++;
       Size size = new Size(RecordBatches.getRecordCount(batch), batch.length);
       budget.reserveBatch(size);
-      log.appendBatch(
-          batch,
-          transactionId,
-          timeoutMillis,
+      WriteCallback callback =
           (error, baseOffset) -> {
             budget.releaseBatch(size);
             completeAppend(error);
-          });
+          };
+      if (transaction == null) {
+        log.appendBatch(batch, null, 0, callback);
+      } else if (transaction.watchesProducer()) {
+        log.appendNativeBatch(batch, transaction.id(), transaction.timeoutMillis(), callback);
+      } else {
+        log.appendBatch(batch, transaction.id(), transaction.timeoutMillis(), callback);
+      }
     }
   }
 

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * one loads the committed state.
  */
 final class PartitionCoordinator {
+  /** Refuses a transactional write. Each protocol has its own error for it. */
+  static final Errors DISK_FULL = Errors.KAFKA_STORAGE_ERROR;
+
   private static final Logger LOG = LoggerFactory.getLogger(PartitionCoordinator.class);
 
   /** The state machine drops a waiting request without an answer if its member sends another. */
@@ -221,12 +224,12 @@ final class PartitionCoordinator {
   }
 
   <T> void executeRead(Function<GroupCoordinatorShard, T> query, Reply<T> reply) {
-    execute(state -> new CoordinatorResult<>(List.of(), query.apply(state)), null, 0, reply);
+    execute(state -> new CoordinatorResult<>(List.of(), query.apply(state)), null, reply);
   }
 
   <T> void executeWrite(WriteOperation<T> operation, Reply<T> reply) {
     if (admitWrite(reply)) {
-      execute(operation, null, 0, reply);
+      execute(operation, null, reply);
     }
   }
 
@@ -280,26 +283,24 @@ final class PartitionCoordinator {
 
   /** Runs {@code operation}, whose records take effect only if the transaction commits. */
   <T> void executeTransactionalWrite(
-      TransactionId transactionId,
-      int timeoutMillis,
+      OffsetTransaction transaction,
       String principal,
       WriteOperation<T> operation,
       Reply<T> reply) {
     transactions.admitWrite(
-        transactionId,
+        transaction.id(),
         principal,
         error -> {
           if (error != Errors.NONE) {
             reply.sendError(error);
           } else if (partition.getReplica().getAppendError() == ErrorCode.DISK_FULL) {
-            reply.sendError(Errors.TRANSACTION_ABORTABLE);
+            reply.sendError(DISK_FULL);
           } else if (admitWrite(reply)) {
             execute(
                 state ->
                     conflicts.admitRecords(
                         operation.generateRecords(state), RequestOrder.UNCONDITIONAL),
-                transactionId,
-                timeoutMillis,
+                transaction,
                 reply);
           }
         });
@@ -435,10 +436,8 @@ final class PartitionCoordinator {
   }
 
   private <T> void execute(
-      WriteOperation<T> operation,
-      @Nullable TransactionId transactionId,
-      int timeoutMillis,
-      Reply<T> reply) {
+      WriteOperation<T> operation, @Nullable OffsetTransaction transaction, Reply<T> reply) {
+    TransactionId transactionId = transaction == null ? null : transaction.id();
     if (!isActive()) {
       reply.sendError(Errors.NOT_COORDINATOR);
       return;
@@ -481,7 +480,7 @@ final class PartitionCoordinator {
     } else {
       records.forEach(this::trackRecord);
     }
-    batches.forEach(batch -> log.appendBatch(batch, transactionId, timeoutMillis));
+    batches.forEach(batch -> log.appendBatch(batch, transaction));
     CompletableFuture<Void> appendFuture = result.appendFuture();
     if (appendFuture != null) {
       log.awaitCommit(

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.Limits;
@@ -106,8 +107,7 @@ final class TransactionalOffsetHandler {
     commitOffsets(
         ClientContext.fromRequest(request),
         data,
-        id,
-        producer.getTimeoutMillis(),
+        new OffsetTransaction(id, producer.getTimeoutMillis(), /* watchesProducer= */ false),
         request.isValidTransactionTimeout(producer.timeoutSeconds()),
         precondition,
         response -> {
@@ -166,8 +166,10 @@ final class TransactionalOffsetHandler {
   private static void sendResponse(KafkaRequest request, TxnOffsetCommitResponseData response) {
     for (TxnOffsetCommitResponseTopic topic : response.topics()) {
       for (TxnOffsetCommitResponsePartition partition : topic.partitions()) {
+        Errors error = Errors.forCode(partition.errorCode());
         partition.setErrorCode(
-            request.encodeTransactionError(Errors.forCode(partition.errorCode())));
+            request.encodeTransactionError(
+                error == PartitionCoordinator.DISK_FULL ? Errors.TRANSACTION_ABORTABLE : error));
       }
     }
     request.sendResponse(response);
@@ -195,8 +197,12 @@ final class TransactionalOffsetHandler {
     commitOffsets(
         client,
         convertRequest(request),
-        request.transactionId(),
-        request.timeoutMillis(),
+        new OffsetTransaction(
+            request.transactionId(),
+            request.timeoutMillis(),
+            loop.getContext().cluster().getMetadata().getClusterVersion() >= Versions.V3
+                // An older client sends no pings for a transaction without records.
+                && connection.getPeer().wireVersion() >= Versions.V3),
         request.timeoutMillis() >= 0
             && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
         coordinator -> {},
@@ -206,8 +212,7 @@ final class TransactionalOffsetHandler {
   private void commitOffsets(
       ClientContext client,
       TxnOffsetCommitRequestData data,
-      TransactionId transactionId,
-      int timeoutMillis,
+      OffsetTransaction transaction,
       boolean isValidTimeout,
       Consumer<PartitionCoordinator> precondition,
       Consumer<TxnOffsetCommitResponseData> sink) {
@@ -239,13 +244,12 @@ final class TransactionalOffsetHandler {
         reply,
         (coordinator, result) ->
             coordinator.executeTransactionalWrite(
-                transactionId,
-                timeoutMillis,
+                transaction,
                 client.principalName(),
                 groups -> {
                   precondition.accept(coordinator);
                   var commit = groups.commitTransactionalOffset(client, data);
-                  coordinator.getOwnership().validateCommit(transactionId, data);
+                  coordinator.getOwnership().validateCommit(transaction.id(), data);
                   return commit;
                 },
                 result));
@@ -310,7 +314,9 @@ final class TransactionalOffsetHandler {
               code,
               "%s for %s-%d"
                   .formatted(
-                      error,
+                      error == PartitionCoordinator.DISK_FULL
+                          ? ErrorCode.DISK_FULL.name()
+                          : error.name(),
                       Ascii.truncate(topic.name(), MAX_TOPIC_NAME_LENGTH, "..."),
                       partition.partitionIndex()));
         }

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -79,7 +78,53 @@ class TransactionalOffsetTest {
   }
 
   @Test
-  @ExpectedToFail("dead-producer-keeps-offsets-pending: an offsets partition watches no producer")
+  void namesFullDisksInTheAbortOfNativeOffsets() {
+    fixture.commitOffset(5);
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Transaction transaction = beginWithOffset(producer);
+    fixture
+        .simulator
+        .getNetwork()
+        .setInterceptor(
+            (source, target, message) ->
+                source.equals("client") ? SimulatedNetwork.Interceptor.DROP : 0);
+    CompletableFuture<Outcome> outcome = producer.commitTransactionAsync(transaction);
+
+    fixture.fillDisks();
+    fixture.simulator.getNetwork().setInterceptor((source, target, message) -> 0);
+
+    assertThat(fixture.awaitResult(outcome)).asString().contains("refused the offsets: DISK_FULL");
+  }
+
+  @Test
+  void keepsTheOffsetsOfANativeProducerWhoseCommitIsDelayed() {
+    fixture.commitOffset(5);
+    VerdictProducer<String, String> producer = openNativeProducer();
+    SimulatedNetwork network = fixture.simulator.getNetwork();
+    network.setInterceptor(
+        (source, target, message) ->
+            String.valueOf(message).contains("WriteOffsetsResponse")
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    CompletableFuture<Outcome> outcome = producer.commitTransactionAsync(beginWithOffset(producer));
+    fixture.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(outcome).isNotDone();
+
+    network.setInterceptor((source, target, message) -> 0);
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(10);
+  }
+
+  private Transaction beginWithOffset(VerdictProducer<String, String> producer) {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)),
+        createMetadata(Member.NONE));
+    return transaction;
+  }
+
+  @Test
   void abortsTheOffsetsOfASilentNativeProducer() {
     fixture.commitOffset(5);
     VerdictProducer<String, String> producer = openNativeProducer();
