@@ -1,13 +1,14 @@
-# After `recover` from a lagging survivor, a group skips new records (open)
+# After `recover`, a group skipped new records
 
 - **Found by:** an independent tester who reviewed the fixes of restore and `recover`.
 - **Showed:** the survivor lacked 30 consumed records. kcat, and a Java group without leader epochs, got 30 of the 60 records of a later transaction.
-- **Cause:** `OffsetOrigins` rewinds only when the Raft group id changes. A recovered partition keeps its id, so an offset beyond its end stays valid.
-- **Mitigation:** the manual and the command's output tell the operator to reset such offsets before any producer starts. With that step,
-  the tester's script delivers 60 of 60.
-- **Rejected:** limiting an offset to the log end when it is fetched, which fails once new records pass it; and resetting all groups with
-  `--shift-by 0`, which erases the offset metadata that `AtMostOnceConsumer` needs.
-- **Next design:** before a recovered partition accepts a write, it commits a recovery count and its end offset to the metadata log. An
-  offset's origin includes that count, and a coordinator lowers the offset to the smallest end of all later recoveries. This needs a new
-  metadata entry, a snapshot format and a barrier in the leader, and was not attempted.
-- **Test:** `OffsetRecoveryTest.rewindsOffsetBeyondTheEndOfALaggingSurvivor`, which is expected to fail.
+- **Cause:** new records reused the offsets of lost ones, which consumers had passed.
+- **Fix:** a recovered or recreated partition logs `SkipOffsets` before it serves, and continues at its leader's clock in microseconds (`OffsetGaps`).
+  No survivor knows the lost end, and a clock also exceeds the gap of an earlier recovery that was itself lost. Readers cross a gap like aborted records.
+  A surviving leader skips too, since it may have had a successor. A first leader epoch of 10,000 or more marks a recreated log.
+- **Rejected:** rewinding committed offsets to the survivor's end, which reaches neither a late commit nor an offset that is stored elsewhere;
+  and a gap of fixed length, which a second loss would repeat.
+- **Cost:** a log entry and a snapshot format. Lag is about 10^15 until a group commits beyond the gap, and a reader that advances by fixed offset ranges must be moved past it.
+- **Limits:** it needs cluster version 3. A second loss of one partition assumes that the clock has advanced, by a microsecond per record.
+  A restore from a backup still reuses offsets: it rolls the groups' offsets back too, but not those stored elsewhere.
+- **Test:** `OffsetRecoveryTest`. Its three former cases expected a rewind to 0. They now expect every new record from the consumer's offset, and fail without the skip.

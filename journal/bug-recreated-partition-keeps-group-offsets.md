@@ -7,8 +7,5 @@
   of a replaced log as 0, and reloads when a partition is recreated. Rejected: a new topic id, which discards the offsets of intact
   partitions; and deleting the offset, after which `auto.offset.reset=latest` skips records.
 - **Cost:** 7 bytes per stored offset. Every coordinator reloads once per recreation.
-- **Not covered:** an offset that an earlier release stored has no such field. The operator must reset it. Its test,
-  `OffsetRecoveryTest.rewindsOffsetWithoutAnOrigin`, is expected to fail. Next design: mark a recreated partition in the metadata, and rewind
-  its offsets that have no origin. That is exact only if no earlier release can commit afterwards, so it needs cluster version 3.
-  Also open: [a lagging survivor](bug-lagging-survivor-keeps-group-offsets.md) and [a late commit](bug-late-commit-undoes-offset-rewind.md).
+- **Not covered by the rewind:** an offset that an earlier release stored. From cluster version 3, [no offset is reused](bug-lagging-survivor-keeps-group-offsets.md), which covers it.
 - **Test:** `GroupCoordinatorTest.rewindsOnlyOffsetsThatPrecedeTheRecreationOfTheirPartition`.

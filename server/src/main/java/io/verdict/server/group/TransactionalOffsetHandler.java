@@ -200,9 +200,7 @@ final class TransactionalOffsetHandler {
         new OffsetTransaction(
             request.transactionId(),
             request.timeoutMillis(),
-            loop.getContext().cluster().getMetadata().getClusterVersion() >= Versions.V3
-                // An older client sends no pings for a transaction without records.
-                && connection.getPeer().wireVersion() >= Versions.V3),
+            loop.getContext().cluster().getMetadata().getClusterVersion() >= Versions.V3),
         request.timeoutMillis() >= 0
             && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
         coordinator -> {},
