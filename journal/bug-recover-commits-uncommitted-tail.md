@@ -13,4 +13,6 @@
   not learned or stored that. An idle leader therefore appends one empty entry after its last records, which stores the
   commit index. With `cluster.version.max=2`, or a running controller of 0.2, the record cannot be written and the bug
   remains.
+- **Conflict of promises:** release 0.2 promised that stored outcomes are answered as before. For an unproven entry the earlier answer may have been
+  [either one](bug-recover-delivers-aborted-order.md), so only `OUTCOME_LOST` never contradicts it.
 - **Test:** `UnprovenTailTest.recoveryChangesNoAnswer`, `RandomLossTest`.

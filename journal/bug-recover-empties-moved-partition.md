@@ -21,6 +21,6 @@ Before that entry, the log is padded beyond every version that a broker holds, a
 
 **Cost.** No format changes; five messages of wire version 3. The recovery takes at least 3 s longer, and waits for every broker, or a substitute with an empty directory. It needs this release on all nodes. A move that was in progress can end with more replicas than intended.
 
-**Limit.** A broker that joined in the lost interval, is down, and shares no partition with a broker that answers cannot be known. Its replicas are deleted when it returns.
+**Limit.** A broker that joined in the lost interval, is down, and shares no partition with a broker that answers cannot be known. Its replicas are [adopted when it returns](bug-recover-misses-unknown-broker.md).
 
 **Test.** `MetadataRecoveryTest`.

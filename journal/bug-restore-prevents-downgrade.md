@@ -7,4 +7,6 @@
   restored shard waits while a connected node runs 0.1. Rejected: the record of version 1, after which a lost commit
   resolves as `ABORTED`.
 - **Cost:** a restore by this release ends the option of a rolling downgrade to 0.1.
+- **Conflict of promises:** release 0.2 promised both that downgrade, and `OUTCOME_LOST` after a restore at version 1. Release 0.1 has no such answer, and would resolve a lost
+  commit as `ABORTED`. That an answer never becomes its opposite is the stronger promise.
 - **Test:** `LossVersionTest.restoreEndsVersion1AndItsLossNeedsNoAcknowledgementAfterAnUpgrade`.

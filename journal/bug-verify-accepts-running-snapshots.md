@@ -6,4 +6,6 @@
 - **Fix:** on SIGTERM a node writes the file `stopped` with its incarnation id, and `backup verify` fails unless that is
   the last run of every copy. `backup restore` only warns, since older backups have no such file.
 - **Cost:** sound backups of killed nodes, and of releases before 0.3, fail verification too.
+- **Conflict of promises:** release 0.2 promised that `verify` fails unless all nodes were copied in one stop. Its copies do not show whether a node had stopped, so passing
+  the sound ones would pass this unsound one too. They still restore.
 - **Test:** `BackupIT.refusesCopiesWithoutARecordedStop`.

@@ -7,6 +7,7 @@ import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.transaction.KeyState;
+import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -117,8 +118,9 @@ class ConflictingHistoryTest {
     assertCommitted("original");
   }
 
-  @Test
-  void restoredNodesDoNotContactTheBrokersOfTheBackup() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void restoredNodesDoNotContactTheBrokersOfTheBackup(boolean hasEmptyNodes, boolean recovers) {
     SimulatedNode originalBroker = cluster.brokers.get(3);
     backup.replaceDisks(cluster.nodes);
     List<Message> messages = new ArrayList<>();
@@ -130,7 +132,19 @@ class ConflictingHistoryTest {
                     originalBroker.config.listener(),
                     loopIndex -> (connection, message) -> messages.add(message)))
         .doesNotThrowAnyException();
+    if (hasEmptyNodes) {
+      cluster.controllers.get(0).eraseDisk();
+      cluster.brokers.get(0).eraseDisk();
+    }
     startNodes(listOtherNodes(originalBroker));
+    if (recovers) {
+      cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
+      scenario.simulation.monitor.resetHistory();
+      startNodes(listOtherNodes(originalBroker));
+      RecoveryProcedure procedure =
+          new RecoveryProcedure(new OutcomeClients(scenario).admin, new SimulatedWaiter(scenario));
+      assertThatCode(procedure::recoverCluster).hasMessageContaining("waits for brokers");
+    }
 
     assertThat(messages).noneMatch(Message.NodeOnly.class::isInstance);
   }

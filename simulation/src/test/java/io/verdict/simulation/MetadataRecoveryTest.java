@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
 class MetadataRecoveryTest {
@@ -245,11 +244,12 @@ class MetadataRecoveryTest {
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "recover-misses-unknown-broker: its replicas count as deleted",
-      withExceptions = AssertionError.class)
-  void keepsReplicasOfABrokerThatNoSurvivorKnows() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsReplicasOfABrokerThatNoSurvivorKnows(boolean isTopicKnown) throws IOException {
+    if (isTopicKnown) {
+      createTopicWithRecords("single", 1);
+    }
     SimulatedNode broker = scenario.cluster.brokers.get(5);
     waitFor(openAdmin().performOperationAsync(new DrainBroker(broker.getNodeId(), true)));
     scenario.runFor(Duration.ofSeconds(30));
@@ -260,7 +260,7 @@ class MetadataRecoveryTest {
     getSurvivor().killProcess();
     broker.startProcess();
     scenario.runFor(Duration.ofSeconds(10));
-    int groupId = createTopicWithRecords("single", 1);
+    int groupId = isTopicKnown ? getGroupId("single") : createTopicWithRecords("single", 1);
     waitFor(
         openAdmin()
             .performOperationAsync(
@@ -270,10 +270,19 @@ class MetadataRecoveryTest {
     broker.killProcess();
 
     createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(40));
+    restartNodes(scenario.cluster.controllers);
     startNodes();
 
     scenario.runFor(Duration.ofSeconds(30));
     assertThat(broker.findReplica(groupId)).as("the only replica").isNotNull();
+    assertThat(getGroupId("__recovered-1")).isEqualTo(groupId);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+
+    waitFor(openAdmin().deleteTopicAsync("__recovered-1"));
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(broker.findReplica(groupId)).isNull();
+    assertThat(getMetadata().getTopic("__recovered-1")).isNull();
   }
 
   private int[] movePartitionInLostInterval(String topic, int groupId) {

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every controller starts with an empty directory, as after a volume was not mounted. */
 class SecondClusterTest {
@@ -53,9 +52,6 @@ class SecondClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "empty-controllers-found-second-cluster: no running node knows the first",
-      withExceptions = AssertionError.class)
   void closesNoCommittedKeyWhileEveryBrokerIsDown() {
     OutcomeClients clients = new OutcomeClients(scenario);
     clients.createTopic();

@@ -55,6 +55,13 @@ public sealed interface LossMessage extends Message {
   @Tag(9)
   record RestoreNotice(long incarnationId) implements LossMessage, NodeOnly {}
 
+  /**
+   * Precedes the answer to a starting node. A broker's registration with one of these runs is from
+   * before a restore, so the original cluster may still run at its address.
+   */
+  @Tag(10)
+  record ExcludeRuns(List<Long> incarnationIds) implements LossMessage, NodeOnly {}
+
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}
 

@@ -2,6 +2,7 @@ package io.verdict.protocol.metadata;
 
 import io.verdict.protocol.timing.Timing;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,16 @@ public interface ClusterMetadata {
   /** Returns whether a partition is known to be deleted, as opposed to not yet known. */
   default boolean isPartitionDeleted(int groupId) {
     return groupId < getNextGroupId() && getPartition(groupId) == null;
+  }
+
+  /** Returns the bounds of {@link MetadataDelta.SetUnlocatedGroups}. */
+  List<Integer> getUnlocatedGroupBounds();
+
+  /** Returns whether a broker that a recovery did not know may hold a group's only records. */
+  default boolean isGroupUnlocated(int groupId) {
+    int index = Collections.binarySearch(getUnlocatedGroupBounds(), groupId);
+    int passedBoundCount = index >= 0 ? index + 1 : -index - 1;
+    return passedBoundCount % 2 == 1;
   }
 
   AccessMetadata getAccess();

@@ -110,6 +110,19 @@ public record MetadataDelta(List<Change> changes) {
     }
   }
 
+  /**
+   * Replaces the group ids for which a recovery found no replica.
+   *
+   * @param bounds in ascending order, each range's first id and the id after its last
+   */
+  @Tag(17)
+  public record SetUnlocatedGroups(List<Integer> bounds) implements Change {
+    @Override
+    public int getMinVersion() {
+      return Versions.V3;
+    }
+  }
+
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 

@@ -48,6 +48,7 @@ public final class MetadataImage implements ClusterMetadata {
   private Int2ObjectHashMap<PartitionMetadata> partitions = createPartitionMap();
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
+  private List<Integer> unlocatedGroupBounds = List.of();
   private boolean rebalancing;
   private List<Impairment> impairments = List.of();
   private int clusterVersion = Versions.V1;
@@ -85,6 +86,7 @@ public final class MetadataImage implements ClusterMetadata {
     brokers.clear();
     access.clear();
     additions.clear();
+    unlocatedGroupBounds = List.of();
     topicsByName.clear();
     topicsById.clear();
     impairments = List.of();
@@ -113,6 +115,9 @@ public final class MetadataImage implements ClusterMetadata {
       changes.add(new SetClusterSettings(clusterVersion, timing));
     }
     changes.add(new SetNextGroupId(nextGroupId));
+    if (!unlocatedGroupBounds.isEmpty()) {
+      changes.add(new MetadataDelta.SetUnlocatedGroups(unlocatedGroupBounds));
+    }
     changes.add(new SetRebalancing(rebalancing));
     if (!impairments.isEmpty()) {
       changes.add(new MetadataDelta.SetImpairments(impairments));
@@ -153,6 +158,8 @@ public final class MetadataImage implements ClusterMetadata {
       timing = set.timing();
     } else if (change instanceof MetadataDelta.SetImpairments set) {
       impairments = set.impairments();
+    } else if (change instanceof MetadataDelta.SetUnlocatedGroups set) {
+      unlocatedGroupBounds = set.bounds();
     } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
@@ -320,6 +327,11 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public int getNextGroupId() {
     return nextGroupId;
+  }
+
+  @Override
+  public List<Integer> getUnlocatedGroupBounds() {
+    return unlocatedGroupBounds;
   }
 
   @Override

@@ -15,4 +15,12 @@ public record NodeIdentity(UUID clusterId, int nodeId, long directoryId, long in
 
   /** Stands for the absence of a node, such as the leader of a group that has none. */
   public static final int NO_NODE = -1;
+
+  /**
+   * Returns an id that no run has, except with a probability of 2^-32, but that can still be traced
+   * to {@code incarnationId}. It is idempotent.
+   */
+  public static long invalidateIncarnationId(long incarnationId) {
+    return incarnationId & (-1L << Integer.SIZE);
+  }
 }

@@ -232,6 +232,11 @@ public final class Broker {
     NodeIdentity identity = loopContext.identity();
     PartitionMetadata placement = metadata.getPartition(groupId);
     Partition partition = partitions.get(groupId);
+    if (partition != null
+        && metadata.isGroupUnlocated(groupId)
+        && partition.getReplica().getLastIndex() > 0) {
+      return; // It may be the only copy. The metadata leader will give it a topic.
+    }
     if (placement == null) {
       if (groupId < metadata.getNextGroupId()) {
         if (partition != null) {

@@ -58,6 +58,7 @@ final class MetadataLeader {
   private final LeaderSelector leaderSelector;
   private final ReassignmentPlanner reassignmentPlanner;
   private final TrafficBalancer trafficBalancer;
+  private final ReplicaAdopter adopter;
   private final AdminValidator adminValidator;
   private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
@@ -101,6 +102,7 @@ final class MetadataLeader {
         new LeaderSelector(loop, image, liveness, partitionStates, traffic, config, timing);
     trafficBalancer = new TrafficBalancer(loop, image, liveness, traffic, config);
     reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
+    adopter = new ReplicaAdopter(image, liveness, loop.getRandom());
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator = new AdminValidator(image, loop.getRandom());
     recovery =
@@ -143,6 +145,8 @@ final class MetadataLeader {
   void onReplicaList(NodeIdentity broker, ReplicaList list) {
     if (recovery != null) {
       recovery.recordReplicas(broker, list);
+    } else {
+      adopter.recordReplicas(broker, list);
     }
   }
 
@@ -235,7 +239,8 @@ final class MetadataLeader {
     }
     if (reassignmentScanDue && canAppend()) {
       reassignmentScanDue = false;
-      List<Change> changes = reassignmentPlanner.planChanges();
+      List<Change> changes = new ArrayList<>(reassignmentPlanner.planChanges());
+      changes.addAll(adopter.planChanges());
       appendChanges(changes.isEmpty() ? trafficBalancer.planChanges() : changes, null);
     }
     while (!queue.isEmpty() && canAppend()) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.LogEntry;
-import io.verdict.protocol.message.NodeMessage.ListReplicas;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -12,16 +11,12 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataImage;
-import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 
@@ -34,24 +29,17 @@ import java.util.UUID;
 final class MetadataRecovery {
   private static final ThrottledLog WAITS = new ThrottledLog(MetadataRecovery.class);
 
-  /** No run of a broker has this id, except with a probability of 2^-64. */
-  private static final long NO_INCARNATION_ID = 0;
-
   /** Exceeds the lost versions that only a client or another controller has seen. */
   private static final int SKIPPED_VERSION_COUNT = 10_000;
 
   private static final int MAX_UNAPPLIED_ENTRY_COUNT = 1_000;
-
-  private record Answer(NodeIdentity broker, ReplicaList list) {}
 
   private final EventLoop loop;
   private final Replica replica;
   private final ClusterMetadata metadata;
   private final BrokerLiveness liveness;
   private final long earliestEndNanos;
-  private final Map<Integer, Connection> askedConnections = new TreeMap<>();
-  private final Map<Integer, Answer> answers = new TreeMap<>();
-
+  private final InventoryCollector collector;
   private long maxSeenVersion;
   private Set<Integer> missingBrokerIds = Set.of();
 
@@ -65,6 +53,7 @@ final class MetadataRecovery {
     this.replica = replica;
     this.metadata = metadata;
     this.liveness = liveness;
+    collector = new InventoryCollector(liveness);
     // A broker that registered in the lost interval is known only by its heartbeats.
     earliestEndNanos = loop.getActiveNanos() + timing.getStabilizationNanos();
     maxSeenVersion = metadata.getVersion();
@@ -98,7 +87,7 @@ final class MetadataRecovery {
         new BrokerMetadata(
             broker.nodeId(),
             broker.directoryId(),
-            NO_INCARNATION_ID,
+            NodeIdentity.invalidateIncarnationId(broker.incarnationId()),
             broker.address(),
             broker.rack(),
             /* alive= */ false,
@@ -106,13 +95,13 @@ final class MetadataRecovery {
   }
 
   void recordReplicas(NodeIdentity broker, ReplicaList list) {
-    answers.put(broker.nodeId(), new Answer(broker, list));
+    collector.recordReplicas(broker, list.replicas());
     maxSeenVersion = Math.max(maxSeenVersion, list.metadataVersion());
   }
 
   /** Advances the recovery. Returns the changes that end it, or none while it must continue. */
   List<Change> planChanges() {
-    ReplicaInventory inventory = collectInventory();
+    ReplicaInventory inventory = collector.collectInventory();
     missingBrokerIds = findMissingBrokers(inventory);
     if (!missingBrokerIds.isEmpty()) {
       WAITS.logEvent(this::describeWait);
@@ -121,10 +110,7 @@ final class MetadataRecovery {
     if (!skipLostVersions() || loop.getActiveNanos() < earliestEndNanos) {
       return List.of();
     }
-    return new RecoveryPlanner(
-            metadata,
-            inventory,
-            nodeId -> requireNonNull(answers.get(nodeId)).broker.incarnationId())
+    return new RecoveryPlanner(metadata, inventory, collector::getIncarnationId)
         .planChanges(new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()));
   }
 
@@ -134,24 +120,6 @@ final class MetadataRecovery {
         : ("The recovery of the metadata log waits for brokers %s. Start them with this release;"
                 + " a broker that is gone needs a substitute with its node.id and an empty data directory")
             .formatted(missingBrokerIds);
-  }
-
-  /** Returns what the running brokers have answered, and asks the others. */
-  private ReplicaInventory collectInventory() {
-    ReplicaInventory inventory = new ReplicaInventory();
-    for (BrokerSession session : liveness.listUpSessions()) {
-      int nodeId = session.identity.nodeId();
-      Answer answer = answers.get(nodeId);
-      Connection connection = session.connection;
-      if (answer != null && answer.broker.equals(session.identity)) {
-        inventory.addNode(nodeId, answer.list.replicas());
-      } else if (connection != null
-          && connection.supportsVersion(Versions.V3)
-          && !connection.equals(askedConnections.put(nodeId, connection))) {
-        connection.send(new ListReplicas(0));
-      }
-    }
-    return inventory;
   }
 
   private Set<Integer> findMissingBrokers(ReplicaInventory inventory) {

@@ -1,5 +1,9 @@
 package io.verdict.server.controller;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
@@ -7,15 +11,18 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
+import io.verdict.protocol.metadata.MetadataDelta.SetUnlocatedGroups;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /** Corrects recovered metadata by the replicas that the brokers hold. It deletes none of them. */
 public final class RecoveryPlanner {
@@ -63,26 +70,72 @@ public final class RecoveryPlanner {
             partition.leaderEpoch());
       }
     }
-    int[] unknownIds = Ints.toArray(inventory.listUnknownPartitions(metadata));
-    if (unknownIds.length > 0) {
-      changes.add(
-          new SetTopic(
-              new TopicMetadata(
-                  recoveredTopicId,
-                  getRecoveredTopicName(metadata),
-                  unknownIds,
-                  Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED)))));
-      for (int groupId : unknownIds) {
-        placePartition(groupId, getMemberIds(groupId), getMemberIds(groupId), 0);
-      }
-    }
+    changes.addAll(adoptUnknownPartitions(recoveredTopicId));
     changes.addAll(partitions.toChanges());
     int unusedGroupId =
         inventory.getGroupIds().stream()
             .mapToInt(groupId -> groupId + 1)
             .reduce(metadata.getNextGroupId(), Math::max);
-    changes.add(new SetNextGroupId(IntMath.saturatedAdd(unusedGroupId, SKIPPED_GROUP_ID_COUNT)));
+    int nextGroupId = IntMath.saturatedAdd(unusedGroupId, SKIPPED_GROUP_ID_COUNT);
+    changes.add(new SetNextGroupId(nextGroupId));
+    if (metadata.getClusterVersion() >= Versions.V3) {
+      RangeSet<Integer> groupIds = getUnlocatedGroupIds();
+      groupIds.add(Range.closedOpen(metadata.getNextGroupId(), nextGroupId));
+      for (PartitionMetadata partition : metadata.getPartitions()) {
+        if (inventory.listSurvivors(partition.groupId()).isEmpty()) {
+          groupIds.add(createRange(partition.groupId()));
+        } else {
+          groupIds.remove(createRange(partition.groupId()));
+        }
+      }
+      changes.add(createUnlocatedChange(groupIds));
+    }
     return changes;
+  }
+
+  /** Gives a topic to the unknown partitions of brokers that returned after a recovery. */
+  List<Change> planAdoption(UUID recoveredTopicId) {
+    List<Change> changes = new ArrayList<>(adoptUnknownPartitions(recoveredTopicId));
+    changes.addAll(partitions.toChanges());
+    changes.add(createUnlocatedChange(getUnlocatedGroupIds()));
+    return changes;
+  }
+
+  private List<Change> adoptUnknownPartitions(UUID topicId) {
+    int[] unknownIds = Ints.toArray(inventory.listUnknownPartitions(metadata));
+    if (unknownIds.length == 0) {
+      return List.of();
+    }
+    for (int groupId : unknownIds) {
+      placePartition(groupId, getMemberIds(groupId), getMemberIds(groupId), 0);
+    }
+    return List.of(
+        new SetTopic(
+            new TopicMetadata(
+                topicId,
+                getRecoveredTopicName(metadata),
+                unknownIds,
+                Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED)))));
+  }
+
+  private RangeSet<Integer> getUnlocatedGroupIds() {
+    RangeSet<Integer> groupIds = TreeRangeSet.create();
+    Lists.partition(metadata.getUnlocatedGroupBounds(), 2)
+        .forEach(bounds -> groupIds.add(Range.closedOpen(bounds.get(0), bounds.get(1))));
+    return groupIds;
+  }
+
+  /** Omits the adopted partitions from {@code groupIds}. */
+  private Change createUnlocatedChange(RangeSet<Integer> groupIds) {
+    inventory.listUnknownPartitions(metadata).forEach(id -> groupIds.remove(createRange(id)));
+    return new SetUnlocatedGroups(
+        groupIds.asRanges().stream()
+            .flatMap(range -> Stream.of(range.lowerEndpoint(), range.upperEndpoint()))
+            .toList());
+  }
+
+  private static Range<Integer> createRange(int groupId) {
+    return Range.closedOpen(groupId, groupId + 1);
   }
 
   /**

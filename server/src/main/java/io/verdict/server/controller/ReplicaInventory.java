@@ -30,6 +30,10 @@ public final class ReplicaInventory {
     }
   }
 
+  void removeGroup(int groupId) {
+    replicasByGroupId.remove(groupId);
+  }
+
   public boolean hasNode(int nodeId) {
     return nodeIds.contains(nodeId);
   }
@@ -79,10 +83,14 @@ public final class ReplicaInventory {
         .allMatch(nodeId -> NodeIds.contains(partition.replicaNodeIds(), nodeId));
   }
 
-  /** Returns the partitions that were created after {@code metadata}, and not deleted again. */
+  /** Returns the partitions with entries that {@code metadata} lacks, and has not deleted. */
   public List<Integer> listUnknownPartitions(ClusterMetadata metadata) {
     return getGroupIds().stream()
-        .filter(groupId -> groupId >= metadata.getNextGroupId())
+        .filter(
+            groupId ->
+                groupId >= metadata.getNextGroupId()
+                    || (metadata.isGroupUnlocated(groupId)
+                        && metadata.getPartition(groupId) == null))
         .filter(
             groupId -> getReplicas(groupId).stream().anyMatch(replica -> replica.lastIndex() > 0))
         .toList();

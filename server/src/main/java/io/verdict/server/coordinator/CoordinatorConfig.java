@@ -15,6 +15,8 @@ import java.util.concurrent.TimeUnit;
  * @param maxOpenProducers the open producer epochs of the whole cluster
  * @param maxPendingRequests the bound of each request queue of a leader
  * @param logRetentionBytes the applied entries kept for lagging replicas and for inspection
+ * @param expectsBrokers whether no key counts as unused before the first broker has registered;
+ *     only tests of the coordinator alone turn it off
  */
 public record CoordinatorConfig(
     Duration keyRetention,
@@ -22,7 +24,8 @@ public record CoordinatorConfig(
     Duration producerIdleTimeout,
     int maxOpenProducers,
     int maxPendingRequests,
-    long logRetentionBytes) {
+    long logRetentionBytes,
+    boolean expectsBrokers) {
   public static final Duration PERMANENT = Duration.ofMillis(Long.MAX_VALUE);
 
   public static final CoordinatorConfig DEFAULT =
@@ -45,6 +48,34 @@ public record CoordinatorConfig(
     checkPositive("maxOpenProducers", maxOpenProducers);
     checkPositive("maxPendingRequests", maxPendingRequests);
     checkPositive("logRetentionBytes", logRetentionBytes);
+  }
+
+  public CoordinatorConfig(
+      Duration keyRetention,
+      Duration resolveWindow,
+      Duration producerIdleTimeout,
+      int maxOpenProducers,
+      int maxPendingRequests,
+      long logRetentionBytes) {
+    this(
+        keyRetention,
+        resolveWindow,
+        producerIdleTimeout,
+        maxOpenProducers,
+        maxPendingRequests,
+        logRetentionBytes,
+        /* expectsBrokers= */ true);
+  }
+
+  CoordinatorConfig withoutBrokers() {
+    return new CoordinatorConfig(
+        keyRetention,
+        resolveWindow,
+        producerIdleTimeout,
+        maxOpenProducers,
+        maxPendingRequests,
+        logRetentionBytes,
+        /* expectsBrokers= */ false);
   }
 
   boolean hasPermanentKeys() {

@@ -1,10 +1,13 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * and that a read in progress may have missed.
  */
 final class KeyManager {
+  private static final ThrottledLog BROKER_WAITS = new ThrottledLog(KeyManager.class);
+
+  private final ClusterMetadata metadata;
   private final ShardState state;
   private final ShardStore store;
   private final LeaderLog log;
@@ -38,7 +44,13 @@ final class KeyManager {
     }
   }
 
-  KeyManager(ShardState state, ShardStore store, LeaderLog log, CoordinatorConfig config) {
+  KeyManager(
+      ShardState state,
+      ShardStore store,
+      LeaderLog log,
+      CoordinatorConfig config,
+      ClusterMetadata metadata) {
+    this.metadata = metadata;
     this.state = state;
     this.store = store;
     this.log = log;
@@ -141,6 +153,14 @@ final class KeyManager {
         : horizon.getHandleError(record, request.handleLogTimeMillis());
   }
 
+  /**
+   * Controllers that all lack their disks found a second cluster if every broker is down. A key
+   * names no cluster, so only a broker that joins shows that no earlier one has committed it.
+   */
+  private boolean hasEverHadBroker() {
+    return !metadata.getBrokers().isEmpty() || metadata.getNextGroupId() > GroupIds.FIRST_PARTITION;
+  }
+
   private void answerRequest(
       Connection connection, KeyRequest request, @Nullable KeyRecord record) {
     String key = request.key();
@@ -155,6 +175,9 @@ final class KeyManager {
               !request.hasCreationTime() && error == ErrorCode.OUTCOME_LOST
                   ? ErrorCode.UNKNOWN_PRODUCER
                   : error));
+    } else if (record == null && config.expectsBrokers() && !hasEverHadBroker()) {
+      BROKER_WAITS.logEvent(() -> "No key is reported as unused until the first broker has joined");
+      connection.send(createRefusal(request.requestId(), ErrorCode.NO_QUORUM));
     } else if (!request.resolve()) {
       connection.send(createStatus(request.requestId(), record));
     } else if (record == null) {

@@ -26,7 +26,7 @@ record ShardLeader(
       CoordinatorConfig config) {
 
     LeaderLog log = new LeaderLog(replica, context, config, state);
-    KeyManager keys = new KeyManager(state, store, log, config);
+    KeyManager keys = new KeyManager(state, store, log, config, context.cluster().getMetadata());
     EpochPropagator propagator = new EpochPropagator(state, log, context.cluster(), context.loop());
     DecisionResponder responder =
         new DecisionResponder(state, store, brokers, deferralMarker, context.metrics());

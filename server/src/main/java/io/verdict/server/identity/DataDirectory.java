@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ public final class DataDirectory {
   private final IncarnationKey incarnationKey;
   private final long incarnationId;
   private final Set<Long> backupIncarnationIds;
+  private final Set<Long> excludedIncarnationIds = new ConcurrentSkipListSet<>();
   private final @Nullable RestoreMarker restoreMarker;
   private volatile DirectoryIdentity identity;
   private volatile NodeStorage storage;
@@ -64,6 +66,7 @@ public final class DataDirectory {
         incarnationKey.drawIncarnationId(
             random, storedIdentity == null ? Set.of() : storedIdentity.endPositions().keySet());
     backupIncarnationIds = BackupRuns.readIncarnationIds(disk);
+    backupIncarnationIds.forEach(this::excludeRun);
     identity =
         storedIdentity != null
             ? storedIdentity
@@ -102,6 +105,20 @@ public final class DataDirectory {
   /** Returns whether a run of any node precedes the backup from which this node was restored. */
   public boolean isBackupRun(long otherIncarnationId) {
     return backupIncarnationIds.contains(otherIncarnationId);
+  }
+
+  /** As {@link #isBackupRun}, but also for the backups of the nodes that answered at this start. */
+  public boolean isExcludedRun(long otherIncarnationId) {
+    return excludedIncarnationIds.contains(otherIncarnationId);
+  }
+
+  List<Long> listExcludedRuns() {
+    return List.copyOf(excludedIncarnationIds);
+  }
+
+  void excludeRun(long otherIncarnationId) {
+    excludedIncarnationIds.add(otherIncarnationId);
+    excludedIncarnationIds.add(NodeIdentity.invalidateIncarnationId(otherIncarnationId));
   }
 
   /** Records that this run is about to exit, for {@code verdict backup verify}. */

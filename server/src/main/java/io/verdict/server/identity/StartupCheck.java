@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.LossMessage.ExcludeRuns;
 import io.verdict.protocol.message.LossMessage.RestoreNotice;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.NodeMessage.Evidence;
@@ -329,6 +330,9 @@ public final class StartupCheck {
         lastError = OTHER_RESTORE_ERROR;
         Witness.refuseOtherHistory(source);
         return;
+      }
+      if (message instanceof ExcludeRuns runs) {
+        runs.incarnationIds().forEach(directory::excludeRun);
       }
       if (complete || node == null || !(message instanceof StartupAnswer answer)) {
         return;

@@ -2,6 +2,7 @@ package io.verdict.server.identity;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.ControllerMessage.ProtocolError;
+import io.verdict.protocol.message.LossMessage.ExcludeRuns;
 import io.verdict.protocol.message.LossMessage.RestoreNotice;
 import io.verdict.protocol.message.LossMessage.RetireDirectories;
 import io.verdict.protocol.message.Message;
@@ -110,6 +111,10 @@ public final class Witness implements PositionWitness {
 
   static void answerQuery(Connection connection, DataDirectory directory, WitnessStore store) {
     sendRestoreNotice(connection, directory, store);
+    List<Long> excludedIds = directory.listExcludedRuns();
+    if (!excludedIds.isEmpty() && connection.supportsVersion(Versions.V3)) {
+      connection.send(new ExcludeRuns(excludedIds));
+    }
     connection.send(
         new StartupAnswer(directory.getFounding(), store.getEvidence(getNode(connection))));
   }

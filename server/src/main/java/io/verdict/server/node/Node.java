@@ -239,7 +239,7 @@ public final class Node {
     ClusterClient cluster =
         ClusterClient.startNodeView(loop, description, dispatcher, config.timing());
     // The original cluster may still run at the addresses that a backup has registered.
-    cluster.excludeBrokers(registered -> directory.isBackupRun(registered.incarnationId()));
+    cluster.excludeBrokers(registered -> directory.isExcludedRun(registered.incarnationId()));
     Authorizer authorizer =
         new Authorizer(accessPolicy, cluster.getMetadata(), cluster::isMetadataCaughtUp);
     if (accessPolicy.enforced()) {

@@ -120,7 +120,11 @@ final class SimulatedControllers {
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     configs =
         new ComponentConfigs(
-            storage, defaults.raft(), defaults.controller(), config, defaults.broker());
+            storage,
+            defaults.raft(),
+            defaults.controller(),
+            config.withoutBrokers(),
+            defaults.broker());
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       controllers.add(new Controller(nodeId, new Address("controller" + nodeId, 9092)));
       hosts.add(new ControllerHost(controllers.get(nodeId)));
@@ -132,7 +136,11 @@ final class SimulatedControllers {
   void setConfig(CoordinatorConfig config) {
     configs =
         new ComponentConfigs(
-            configs.storage(), configs.raft(), configs.controller(), config, configs.broker());
+            configs.storage(),
+            configs.raft(),
+            configs.controller(),
+            config.withoutBrokers(),
+            configs.broker());
   }
 
   ClientHost startClient() {
