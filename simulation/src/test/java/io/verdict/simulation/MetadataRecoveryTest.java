@@ -161,10 +161,10 @@ class MetadataRecoveryTest {
 
     scenario.waitUntilReplicated();
     assertThat(getLeader(groupIds[0]).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
-    assertThat(
-            getLeader(requireNonNull(getMetadata().getTopic("wide")).groupIds()[1])
-                .getLogEndOffset())
-        .isZero();
+    Partition recreated = getLeader(requireNonNull(getMetadata().getTopic("wide")).groupIds()[1]);
+    var result = recreated.getReader().readCachedBatches(0, 1);
+    assertThat(result.batches()).isEmpty();
+    assertThat(result.nextOffset()).isEqualTo(recreated.getLogEndOffset());
   }
 
   @Test
