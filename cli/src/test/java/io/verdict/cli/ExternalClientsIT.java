@@ -23,7 +23,6 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third-party clients and tools that .ci/install-kafka-clients installs. */
 @EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
@@ -205,9 +204,9 @@ class ExternalClientsIT {
   }
 
   @Test
-  @ExpectedToFail("kafkajs-retry-drops-moved-partition: a retry skips the brokers that answered")
   void kafkajsResendsToAMovedPartition() throws Exception {
-    assertThat(sendAfterLeaderChange("default")).doesNotContain("resolved, 1 stored");
+    assertThat(sendAfterLeaderChange("default"))
+        .containsExactly("resolved, 2 stored", "resolved, 2 stored");
   }
 
   @Test

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -22,7 +22,6 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stock Java producer repeats a commit that timed out although it was logged. */
 class RepeatedCommitIT {
@@ -38,9 +37,6 @@ class RepeatedCommitIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-batch-visible-after-fencing: the late batch's fatal error reaches the commit",
-      withExceptions = KafkaException.class)
   void repeatedCommitSucceedsAfterARejectedSend() throws Exception {
     repeatCommit(/* sendsAfterTimeout= */ true);
   }
@@ -80,6 +76,13 @@ class RepeatedCommitIT {
 
         producer.commitTransaction();
       }
+      assertThat(
+              admin
+                  .listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
+                  .partitionResult(PARTITION)
+                  .get()
+                  .offset())
+          .isEqualTo(1);
     }
   }
 

@@ -125,20 +125,44 @@ class RegisteredTransactionTest {
   }
 
   @Test
-  void refusesNewBatchesAfterItsCommit() {
+  void storesNoNewBatchAfterItsCommit() {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
 
     assertThat(sendBatch(WRITTEN, 0)).as("a duplicate").isEqualTo(Errors.NONE);
-    checkRefusals(Errors.INVALID_PRODUCER_ID_MAPPING);
+    checkRefusals(Errors.DUPLICATE_SEQUENCE_NUMBER, Errors.INVALID_PRODUCER_ID_MAPPING);
     client.initializeProducer(TRANSACTIONAL_ID);
-    checkRefusals(Errors.INVALID_PRODUCER_ID_MAPPING);
+    checkRefusals(Errors.DUPLICATE_SEQUENCE_NUMBER, Errors.INVALID_PRODUCER_ID_MAPPING);
+  }
+
+  @Test
+  void batchAfterItsCommitIsNotAbortableAfterFencing() {
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+    InitProducerIdResponseData fenced = producer;
+    producer = client.initializeProducer(TRANSACTIONAL_ID);
+    assertThat(sendBatch(WRITTEN, 0)).isEqualTo(Errors.NONE);
+    producer = fenced;
+
+    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+    assertThat(getLogEndOffset(WRITTEN)).isEqualTo(2);
+  }
+
+  @Test
+  void batchAfterItsCommitIsNotAbortableWithoutAQuorum() {
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId(WRITTEN));
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(client.callNode(leader, createProduce(WRITTEN, 1)))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test
   void refusesNewBatchesAfterFencing() {
     client.initializeProducer(TRANSACTIONAL_ID);
 
-    checkRefusals(Errors.TRANSACTION_ABORTABLE);
+    checkRefusals(Errors.TRANSACTION_ABORTABLE, Errors.TRANSACTION_ABORTABLE);
   }
 
   @Test
@@ -242,9 +266,9 @@ class RegisteredTransactionTest {
     producer = client.initializeProducer(TRANSACTIONAL_ID);
   }
 
-  private void checkRefusals(Errors expected) {
-    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(expected);
-    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(expected);
+  private void checkRefusals(Errors laterBatchError, Errors firstBatchError) {
+    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(laterBatchError);
+    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(firstBatchError);
     assertThat(getLogEndOffset(WRITTEN)).isEqualTo(1);
     assertThat(getLogEndOffset(UNWRITTEN)).isZero();
   }

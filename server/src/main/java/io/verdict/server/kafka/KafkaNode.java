@@ -7,6 +7,7 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaTransport;
 import io.verdict.server.kafka.connection.NodeResources;
 import io.verdict.server.kafka.fetch.FetchNode;
+import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
 import io.verdict.server.kafka.metadata.MetadataApis;
 import io.verdict.server.kafka.produce.ProduceApis;
 import io.verdict.server.runtime.LoopContext;
@@ -30,8 +31,9 @@ public final class KafkaNode {
   public KafkaLoop startLoop(LoopContext context, @Nullable Broker broker) {
     KafkaLoop loop = new KafkaLoop(resources, context, broker);
     fetchNode.startLoop(loop);
-    MetadataApis.registerHandlers(loop);
-    ProduceApis.registerHandlers(loop);
+    KafkajsRetryGuard retryGuard = new KafkajsRetryGuard(context);
+    MetadataApis.registerHandlers(loop, retryGuard);
+    ProduceApis.registerHandlers(loop, retryGuard);
     AdminApis.registerHandlers(loop);
     resources.addLoop(loop);
     return loop;

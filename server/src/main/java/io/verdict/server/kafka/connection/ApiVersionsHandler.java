@@ -26,7 +26,8 @@ final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequestData> {
     request
         .getConnection()
         .setLibrary(
-            ClientLibrary.identifyLibrary(data.clientSoftwareName(), data.clientSoftwareVersion()));
+            ClientLibrary.identifyLibrary(
+                request.getVersion(), data.clientSoftwareName(), data.clientSoftwareVersion()));
     ApiVersionsResponseData response = createResponse().setFinalizedFeaturesEpoch(0);
     response
         .supportedFeatures()

@@ -39,6 +39,8 @@ public final class KafkaConnection {
   /** Kafka's default, which clients undercut with their own idle timeout. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  private static final long FLUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private static final ThrottledLog REFUSALS = new ThrottledLog(KafkaConnection.class);
   private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
 
@@ -52,10 +54,16 @@ public final class KafkaConnection {
   private final ArrayDeque<KafkaRequest> activeRequests = new ArrayDeque<>();
   private final Map<Class<?>, ConnectionAttachment> attachments = new LinkedHashMap<>();
   private @Nullable ClientAuthentication authentication;
-  private ClientLibrary library = ClientLibrary.OTHER;
+  private ClientLibrary library = ClientLibrary.UNNAMED;
   private boolean hasRecentActivity;
   private boolean isProcessing;
   private boolean isClosed;
+
+  /** Whether a request is answered by a disconnection, so that no later one may start. */
+  private boolean isDisconnecting;
+
+  /** Whether that request's turn has come, so that no later response may be sent. */
+  private boolean hasOmittedResponse;
 
   public KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
     this.loop = loop;
@@ -160,6 +168,15 @@ public final class KafkaConnection {
     transport.close();
   }
 
+  /** Closes the connection once the responses that were sent so far have been flushed. */
+  public void closeAfterFlush() {
+    loop.getEventLoop().schedule(FLUSH_DELAY_NANOS, this::close);
+  }
+
+  void stopRequests() {
+    isDisconnecting = true;
+  }
+
   /** Returns this connection's attachment of {@code type}, which the first call creates. */
   public <T extends ConnectionAttachment> T getAttachment(Class<T> type, Supplier<T> factory) {
     return type.cast(attachments.computeIfAbsent(type, key -> factory.get()));
@@ -171,6 +188,10 @@ public final class KafkaConnection {
 
   public boolean isLibrdkafka() {
     return library == ClientLibrary.LIBRDKAFKA;
+  }
+
+  public boolean mayBeKafkajs() {
+    return library == ClientLibrary.UNNAMED;
   }
 
   void setLibrary(ClientLibrary library) {
@@ -201,7 +222,7 @@ public final class KafkaConnection {
   }
 
   private boolean canStartRequest() {
-    if (queuedFrames.isEmpty() || !transport.isWritable()) {
+    if (isDisconnecting || queuedFrames.isEmpty() || !transport.isWritable()) {
       return false;
     }
     if (activeRequests.isEmpty()) {
@@ -281,7 +302,10 @@ public final class KafkaConnection {
       requestBudget.releaseBytes(request.getSizeBytes());
       hasRecentActivity = true;
       ByteBuffer response = request.getResponse();
-      if (response != null && !isClosed) {
+      if (request.isAnsweredByDisconnection()) {
+        hasOmittedResponse = true;
+        closeAfterFlush();
+      } else if (response != null && !isClosed && !hasOmittedResponse) {
         transport.sendResponse(response);
         sendTime.recordResponse();
       }

@@ -34,11 +34,13 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
 
   private final KafkaLoop loop;
+  private final KafkajsRetryGuard retryGuard;
   private final FailoverQueue failovers;
   private final MetadataCache cache = new MetadataCache();
 
-  MetadataHandler(KafkaLoop loop) {
+  MetadataHandler(KafkaLoop loop, KafkajsRetryGuard retryGuard) {
     this.loop = loop;
+    this.retryGuard = retryGuard;
     failovers = new FailoverQueue(loop.getEventLoop(), loop.getContext().cluster());
   }
 
@@ -52,6 +54,12 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   private void sendResponse(
       KafkaRequest request, MetadataRequestData data, Reachability reachability) {
+    if (!retryGuard.admitRefresh(request, data)) {
+      MetadataResponseData response = createResponse(request, data, reachability);
+      response.topics().forEach(topic -> topic.setErrorCode(Errors.POLICY_VIOLATION.code()));
+      request.sendResponse(response);
+      return;
+    }
     if (!isCacheable(data)) {
       request.sendResponse(createResponse(request, data, reachability));
       return;

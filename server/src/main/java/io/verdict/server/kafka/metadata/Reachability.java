@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -25,9 +24,6 @@ import java.util.function.Consumer;
  */
 record Reachability(
     ClusterMetadata metadata, Set<Integer> hiddenBrokerIds, Set<Integer> cutOffGroupIds) {
-  /** Lets the response be flushed first. */
-  private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   /**
    * Sends a response that names brokers. A node that is cut off then closes the connection: a
    * client prefers an open one, and would never ask a node with newer metadata.
@@ -39,7 +35,7 @@ record Reachability(
         reachability -> {
           responder.accept(reachability);
           if (reachability.isCutOff()) {
-            loop.getEventLoop().schedule(CLOSE_DELAY_NANOS, request.getConnection()::close);
+            request.getConnection().closeAfterFlush();
           }
         });
   }

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.broker.Broker;
@@ -21,8 +22,13 @@ import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
+import io.verdict.server.kafka.metadata.KafkajsRetryGuard.Admission;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -40,7 +46,21 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   private static final Result ABORTABLE_GAP =
       new Result(Errors.TRANSACTION_ABORTABLE, "An earlier batch is missing");
 
+  /** This broker may be the isolated one, and only this error makes a client look elsewhere. */
+  private static final Result STATE_LOG_UNAVAILABLE =
+      new Result(Errors.NOT_LEADER_OR_FOLLOWER, "The transaction state log is unavailable");
+
+  /** Fatal, since the Java client would report any other error as an abortable commit. */
+  private static final Result COMMITTED_WITHOUT_BATCH =
+      new Result(
+          Errors.INVALID_PRODUCER_ID_MAPPING, "The transaction has committed without this batch");
+
+  /** Completes a batch in the client, without offsets and without an exception. */
+  private static final Result DISCARDED =
+      new Result(Errors.DUPLICATE_SEQUENCE_NUMBER, COMMITTED_WITHOUT_BATCH.message());
+
   private final KafkaLoop loop;
+  private final KafkajsRetryGuard retryGuard;
 
   private record Result(Errors error, @Nullable String message, long baseOffset, long startOffset) {
     Result(Errors error, @Nullable String message) {
@@ -62,12 +82,18 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       boolean isProtocolV1,
       boolean waitsForQuorum) {}
 
-  ProduceHandler(KafkaLoop loop) {
+  ProduceHandler(KafkaLoop loop, KafkajsRetryGuard retryGuard) {
     this.loop = loop;
+    this.retryGuard = retryGuard;
   }
 
   @Override
   public void handleRequest(KafkaRequest request, ProduceRequestData data) {
+    Admission admission = admitRequest(request, data);
+    if (admission == Admission.DISCONNECT) {
+      request.disconnectClient();
+      return;
+    }
     KafkaConnection connection = request.getConnection();
     BatchPipelines pipelines =
         connection.getAttachment(BatchPipelines.class, () -> new BatchPipelines(connection::close));
@@ -101,22 +127,42 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         Result refusal = findRefusal(request, data, key, groupId, batch);
         if (refusal != null) {
           callback.accept(refusal);
+        } else if (admission == Admission.REDIRECT) {
+          callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
         } else if (!RecordBatches.isTransactional(batch)) {
           submitBatch(request, groupId, batch, rules, null, callback);
         } else if (request.isProtocolV1Write()) {
           submitToCurrentTransaction(request, groupId, batch, rules, callback);
         } else {
+          TransactionId id = getTransactionId(batch, RecordBatches.getProducerEpoch(batch));
           submitBatch(
               request,
               groupId,
               batch,
               rules,
-              getTransactionId(batch, RecordBatches.getProducerEpoch(batch)),
-              callback);
+              id,
+              mayFollowRejectedSend(request, batch)
+                  ? result -> protectRepeatedCommit(request, data, id, result, callback)
+                  : callback);
         }
       }
     }
     pending.completePart();
+  }
+
+  /** Other clients' plain batches have epoch -1, and a disconnection could duplicate them. */
+  private Admission admitRequest(KafkaRequest request, ProduceRequestData data) {
+    if (!KafkajsRetryGuard.mayBeFromKafkajs(request) || data.acks() == 0) {
+      return Admission.ACCEPT;
+    }
+    List<PartitionProduceData> partitions =
+        data.topicData().stream().flatMap(topic -> topic.partitionData().stream()).toList();
+    return partitions.isEmpty() || !RecordBatches.hasProducerEpoch(copyBatch(partitions.get(0)))
+        ? Admission.ACCEPT
+        : retryGuard.admitProduce(
+            request,
+            data.topicData().stream().map(TopicProduceData::name).toList(),
+            partitions.size());
   }
 
   /** Returns the answer to a batch. A gap behind a batch in doubt closes when that is retried. */
@@ -179,6 +225,60 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   }
 
   /**
+   * The Java client's {@code send} throws during an unfinished commit, but keeps its record, and
+   * transmits it if the transaction has written to that partition. Every accepted record is
+   * acknowledged before a repeated EndTxn, so no other new batch can follow a commit.
+   */
+  private boolean mayFollowRejectedSend(KafkaRequest request, byte[] batch) {
+    BatchSequence sequence = BatchSequence.fromBatch(batch);
+    return request.getConnection().isJavaClient()
+        && sequence != null
+        && sequence.baseSequence() > 0
+        && !request.isFromKafkaStreams();
+  }
+
+  /**
+   * The client gives a batch's error to its pending commit. So an abortable error requires a logged
+   * abort, and a batch that follows the commit is discarded without an error.
+   */
+  private void protectRepeatedCommit(
+      KafkaRequest request,
+      ProduceRequestData data,
+      TransactionId id,
+      Result result,
+      Consumer<Result> callback) {
+    // Without the repetition of EndTxn, the batch may have accepted records.
+    Result afterCommit = loop.node.isEndTxnRetryRequired() ? DISCARDED : COMMITTED_WITHOUT_BATCH;
+    if (result.error() != Errors.TRANSACTION_ABORTABLE) {
+      callback.accept(result.equals(COMMITTED_WITHOUT_BATCH) ? afterCommit : result);
+      return;
+    }
+    CoordinatorRequests.checkOwner(
+        loop,
+        request,
+        data.transactionalId(),
+        id,
+        error -> {
+          if (error != Errors.NONE) {
+            callback.accept(
+                error.exception() instanceof RetriableException ? STATE_LOG_UNAVAILABLE : result);
+            return;
+          }
+          loop.shards.decideTransaction(
+              id,
+              /* commit= */ false,
+              status -> {
+                Decision decision = status == null ? null : status.decision();
+                if (decision == null) {
+                  callback.accept(STATE_LOG_UNAVAILABLE);
+                } else {
+                  callback.accept(decision.isCommitted() ? afterCommit : result);
+                }
+              });
+        });
+  }
+
+  /**
    * Every batch of the epoch's earlier transactions was acknowledged, so its partition recognizes a
    * delayed copy as a duplicate. Only a recreated partition would not.
    */
@@ -192,11 +292,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         getProducer(batch),
         current -> {
           if (current == null) {
-            // This broker may be the isolated one, and only this error makes a client look
-            // elsewhere.
-            callback.accept(
-                new Result(
-                    Errors.NOT_LEADER_OR_FOLLOWER, "The transaction state log is unavailable"));
+            callback.accept(STATE_LOG_UNAVAILABLE);
           } else if (!current.isOpen()) {
             callback.accept(new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended"));
           } else if (current.sequence() > 0
@@ -320,11 +416,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
           isTransactional
               ? new Result(Errors.TRANSACTION_ABORTABLE, "The transaction has ended")
               : new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
-      // Fatal, since the Java client would report any other error as an abortable commit.
-      case CONFLICT ->
-          new Result(
-              Errors.INVALID_PRODUCER_ID_MAPPING,
-              "The transaction has committed without this batch");
+      case CONFLICT -> COMMITTED_WITHOUT_BATCH;
       case OUT_OF_ORDER_WRITE -> new Result(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, null);
       case INVALID_REQUEST -> convertInvalidBatch(owner.getPartition(groupId), batch);
       default -> new Result(Errors.UNKNOWN_SERVER_ERROR, error.name());
@@ -409,15 +501,22 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   /** With acks=0, closing the connection is the only way to make a client refresh its metadata. */
   private static void sendResponse(
       KafkaRequest request, ProduceRequestData data, ProduceResponseData response) {
-    if (data.acks() != 0) {
+    if (data.acks() == 0) {
+      if (hasError(response, error -> error != Errors.NONE)) {
+        request.getConnection().close();
+      }
+      request.completeRequest();
+    } else if (KafkajsRetryGuard.disconnectsOnError(request)
+        && hasError(response, error -> error == Errors.NOT_LEADER_OR_FOLLOWER)) {
+      request.disconnectClient();
+    } else {
       request.sendResponse(response);
-      return;
     }
-    if (response.responses().stream()
+  }
+
+  private static boolean hasError(ProduceResponseData response, Predicate<Errors> predicate) {
+    return response.responses().stream()
         .flatMap(topic -> topic.partitionResponses().stream())
-        .anyMatch(partition -> partition.errorCode() != Errors.NONE.code())) {
-      request.getConnection().close();
-    }
-    request.completeRequest();
+        .anyMatch(partition -> predicate.test(Errors.forCode(partition.errorCode())));
   }
 }
