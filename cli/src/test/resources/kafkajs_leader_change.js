@@ -1,14 +1,16 @@
-// Moves partition 1 to the leader of partition 0, and then twice sends a record to each partition.
+// Moves the odd partitions to the leader of the even ones, and twice sends a record to each partition.
 // Prints each round's result and its count of stored records, for ExternalClientsIT.
-// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|non-retriable-error
+// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call
 const library = `${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`;
 const { Kafka, logLevel } = require(library);
-const { errorCodes } = require(`${library}/src/protocol/error`);
+const { connect } = require("node:net");
 const { setTimeout: sleep } = require("node:timers/promises");
 
 const [servers, mode] = process.argv.slice(2);
 const topic = `kafkajs-${mode}`;
-const kafka = new Kafka({ brokers: servers.split(","), logLevel: logLevel.NOTHING });
+const partitions = mode === "during-call" ? [0, 1, 2, 3] : [0, 1];
+const config = { brokers: servers.split(","), logLevel: logLevel.NOTHING };
+const kafka = new Kafka(config);
 const admin = kafka.admin();
 
 // A broker whose metadata lags fails the query.
@@ -39,36 +41,44 @@ async function countRecords() {
 
 async function sendAfterLeaderChange() {
   await admin.connect();
-  await admin.createTopics({ waitForLeaders: false, topics: [{ topic, numPartitions: 2, replicationFactor: 1 }] });
+  await admin.createTopics({ waitForLeaders: false, topics: [{ topic, numPartitions: partitions.length, replicationFactor: 1 }] });
   const { brokers } = await admin.describeCluster();
-  await movePartition(0, brokers[0].nodeId);
-  await movePartition(1, brokers[1].nodeId);
-  // The backoff lets the response for partition 0 arrive before the retry.
-  const producer = kafka.producer(mode === "no-retries" ? { retry: { retries: 0 } } : { idempotent: true, retry: { initialRetryTime: 3000 } });
-  const messages = [0, 1].map((partition) => ({ partition, value: "order" }));
+  const placePartitions = (brokerCount) =>
+    Promise.all(partitions.map((partition) => movePartition(partition, brokers[partition % brokerCount].nodeId)));
+  await placePartitions(2);
+
+  const socketsByPort = new Map();
+  const socketFactory = ({ host, port, onConnect }) => socketsByPort.set(port, connect({ host, port }, onConnect)).get(port);
+  // The backoff lets the response of the other broker arrive before the retry.
+  const producer = new Kafka({ ...config, socketFactory }).producer(
+    mode === "no-retries" ? { retry: { retries: 0 } } : { idempotent: true, retry: { initialRetryTime: 3000 } },
+  );
+  const messages = partitions.map((partition) => ({ partition, value: "order" }));
   await producer.connect();
   await waitUntil(() => producer.send({ topic, messages }));
-  await movePartition(1, brokers[0].nodeId);
-
-  if (mode === "non-retriable-error") {
-    // Simulates a former leader that answers with another error code.
-    Object.assign(
-      errorCodes.find(({ type }) => type === "NOT_LEADER_FOR_PARTITION"),
-      { type: "POLICY_VIOLATION", retriable: false },
-    );
+  if (mode !== "during-call") {
+    await placePartitions(1);
   }
+
   const calls = mode === "single-partition" ? messages.map((message) => [message]) : [messages];
   for (let round = 0; round < 2; round++) {
     let initialCount;
     await waitUntil(async () => (initialCount = await countRecords()));
-    const result = await Promise.all(calls.map((call) => producer.send({ topic, messages: call }))).then(
+    const delayedSocket = mode === "during-call" && round === 0 ? socketsByPort.get(brokers[1].port) : null;
+    delayedSocket?.cork();
+    const pendingResult = Promise.all(calls.map((call) => producer.send({ topic, messages: call }))).then(
       () => "resolved",
       () => "rejected",
     );
-    // A rejection can precede the append to partition 0.
-    let storedCount;
-    await waitUntil(async () => (storedCount = (await countRecords()) - initialCount));
-    console.log(`${result}, ${storedCount} stored`);
+    if (delayedSocket) {
+      await waitUntil(async () => (await countRecords()) === initialCount + 2);
+      await placePartitions(1);
+      delayedSocket.uncork();
+    }
+    const result = await pendingResult;
+    let finalCount;
+    await waitUntil(async () => (finalCount = await countRecords()));
+    console.log(`${result}, ${finalCount - initialCount} stored`);
   }
   await Promise.all([producer.disconnect(), admin.disconnect()]);
 }

@@ -214,13 +214,13 @@ class ExternalClientsIT {
     assertThat(sendAfterLeaderChange("single-partition"))
         .containsExactly("resolved, 2 stored", "resolved, 2 stored");
     assertThat(sendAfterLeaderChange("no-retries"))
-        .containsExactly("rejected, 1 stored", "resolved, 2 stored");
+        .containsExactly("rejected, 0 stored", "resolved, 2 stored");
   }
 
   @Test
-  void kafkajsKeepsAFormerLeaderAfterANonRetriableError() throws Exception {
-    assertThat(sendAfterLeaderChange("non-retriable-error"))
-        .containsExactly("rejected, 1 stored", "rejected, 1 stored");
+  void kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged() throws Exception {
+    assertThat(sendAfterLeaderChange("during-call"))
+        .containsExactly("rejected, 2 stored", "resolved, 4 stored");
   }
 
   private static List<String> sendAfterLeaderChange(String mode) throws Exception {

@@ -50,6 +50,7 @@ class IdempotentSequenceTest {
   @CsvSource({"5, 1", "6, 0"})
   void unknownProducerDoesNotOvertakeItsRefusedBatch(long unknownId, int sequence) {
     assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    addOtherProducers();
     scenario.runFor(ofSeconds(150));
     producerId = unknownId;
     SimulatedNode leader = refuseBatchAndChangeLeader(sequence);
@@ -60,13 +61,32 @@ class IdempotentSequenceTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-producer-duplicates: a partition keeps nothing of an expired producer")
   void retryOfAForgottenProducerIsWrittenOnce() {
+    checkRetryAfterExpirationTime();
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-producer-duplicates: a bounded table must forget some producers")
+  void retryOfAForgottenProducerAmongManyIsWrittenOnce() {
+    addOtherProducers();
+    checkRetryAfterExpirationTime();
+  }
+
+  private void addOtherProducers() {
+    long ownId = producerId;
+    for (producerId = 100; producerId < 120; producerId++) {
+      assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    }
+    producerId = ownId;
+  }
+
+  private void checkRetryAfterExpirationTime() {
+    long startOffset = getLeader().findPartition(groupId).getLogEndOffset();
     sendBatch(getLeader(), 0);
     scenario.runFor(ofSeconds(150));
     sendBatch(getLeader(), 0);
 
-    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(1);
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(startOffset + 1);
   }
 
   @Test
@@ -169,7 +189,9 @@ class IdempotentSequenceTest {
     return client.callNode(node, KafkaRequests.createProduce(null, PARTITION, records));
   }
 
-  /** Returns a cluster that forgets an idle producer after one to two minutes. */
+  /**
+   * Returns a cluster whose partitions with over 10 producers forget one after 1 to 2 idle minutes.
+   */
   private static ClusterPlan createPlan() {
     ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
     BrokerConfig broker = defaults.broker();
@@ -181,7 +203,7 @@ class IdempotentSequenceTest {
             /* idempotentProducerExpiration= */ ofSeconds(60),
             broker.retentionCheckInterval(),
             broker.chunkBytes(),
-            broker.maxProducers(),
+            /* maxProducers= */ 2_000,
             broker.maxOpenTransactions(),
             broker.maxPendingWrites(),
             broker.maxWaitingBytes(),

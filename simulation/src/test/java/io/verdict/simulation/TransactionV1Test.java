@@ -156,9 +156,27 @@ class TransactionV1Test {
   }
 
   @Test
-  @ExpectedToFail("librdkafka-unknown-outcome: it equals the abort after a lost commit response")
   void abortOfAnUnwrittenTransactionSucceedsOnANewConnection() {
     callCoordinator(epoch.createAddPartition(PARTITION));
+    client.connections.closeConnections();
+
+    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void abortFailsAfterADelayedAddAndACommitWithALostResponse() {
+    client.delayNextRequest(ApiKeys.ADD_PARTITIONS_TO_TXN, DELAY);
+    writeRecord();
+    commitTransaction();
+    client.connections.closeConnections();
+    scenario.runFor(DELAY);
+
+    assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  @ExpectedToFail("librdkafka-unknown-outcome: it equals the abort after a lost commit response")
+  void abortSucceedsAfterALostAddRequest() {
     client.connections.closeConnections();
 
     assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);

@@ -321,7 +321,8 @@ public sealed interface CoordinatorMessage extends Message {
    *
    * @param sequence -1 if the epoch is not open
    * @param isOpen whether the transaction can still commit
-   * @param hasBegun whether a write or an abort shows that the producer has begun it
+   * @param hasBegun whether a registration, a write or an abort shows that the producer has begun
+   *     it
    */
   @Tag(81)
   record CurrentTransaction(
@@ -345,9 +346,20 @@ public sealed interface CoordinatorMessage extends Message {
    * @param hasWrites whether it writes records or consumer offsets
    * @param groupIds the partitions of those records
    * @param timeoutMillis the transaction's timeout, or 0 if it is unknown
+   * @param hasBegun whether a producer of protocol V1 has certainly begun it. Any other
+   *     registration may stem from a delayed request of the previous transaction
    */
   record TransactionRegistration(
-      TransactionId transactionId, boolean hasWrites, int[] groupIds, int timeoutMillis) {}
+      TransactionId transactionId,
+      boolean hasWrites,
+      int[] groupIds,
+      int timeoutMillis,
+      boolean hasBegun) {
+    public TransactionRegistration(
+        TransactionId transactionId, boolean hasWrites, int[] groupIds, int timeoutMillis) {
+      this(transactionId, hasWrites, groupIds, timeoutMillis, /* hasBegun= */ false);
+    }
+  }
 
   /**
    * A broker has a shard log {@code registration}, and confirm that its transaction is undecided.

@@ -12,7 +12,8 @@ import java.time.Duration;
  * @param producerRecheckInterval how often a producer epoch is checked again, so that the sequence
  *     state of fenced epochs is dropped
  * @param idempotentProducerExpiration how long the sequence state of an idle, non-transactional
- *     Kafka producer is kept, unless the partition has many; see {@link IdempotentExpiration}
+ *     Kafka producer is kept, unless the partition has few or very many; see {@link
+ *     IdempotentExpiration}
  * @param retentionCheckInterval how often retention is applied to each replica
  * @param chunkBytes the size to which compaction fills a log entry with surviving records
  * @param maxProducers the limit of producers per partition, and of producer epochs per event loop

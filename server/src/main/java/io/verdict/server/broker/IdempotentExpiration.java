@@ -14,9 +14,13 @@ final class IdempotentExpiration {
   /** The short idle time applies from half of the limit on idempotent producers. */
   private static final int SHORT_IDLE_LIMIT_DIVISOR = 4;
 
+  /** Up to this fraction of the limit, 1,000 producers by default, none expires. */
+  private static final int RETAINED_LIMIT_DIVISOR = 200;
+
   private final OffsetSampler normalSampler;
   private final OffsetSampler shortSampler = new OffsetSampler(SHORT_IDLE_NANOS);
   private final int shortIdleProducerCount;
+  private final int retainedProducerCount;
 
   /** Finds an offset below which every write is at least one period old, and at most two. */
   private static final class OffsetSampler {
@@ -41,6 +45,7 @@ final class IdempotentExpiration {
   IdempotentExpiration(BrokerConfig config) {
     this.normalSampler = new OffsetSampler(config.idempotentProducerExpiration().toNanos());
     this.shortIdleProducerCount = config.maxProducers() / SHORT_IDLE_LIMIT_DIVISOR;
+    this.retainedProducerCount = config.maxProducers() / RETAINED_LIMIT_DIVISOR;
   }
 
   void sampleOffset(long nowNanos, long nextOffset) {
@@ -50,6 +55,9 @@ final class IdempotentExpiration {
 
   /** Returns the offset below which the last write of an expired producer lies. */
   long getExpiredOffset(int producerCount) {
+    if (producerCount <= retainedProducerCount) {
+      return 0;
+    }
     return producerCount > shortIdleProducerCount
         ? Math.max(normalSampler.agedOffset, shortSampler.agedOffset)
         : normalSampler.agedOffset;

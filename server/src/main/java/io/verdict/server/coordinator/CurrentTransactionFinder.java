@@ -91,12 +91,13 @@ record CurrentTransactionFinder(
   }
 
   private CurrentTransaction describeOpenTransaction(GetCurrentTransaction request, long sequence) {
+    TransactionId id = createId(request, sequence);
     return new CurrentTransaction(
         request.requestId(),
         ErrorCode.NONE,
         sequence,
         /* isOpen= */ true,
-        transactions.hasInquirer(createId(request, sequence)));
+        state.getRegistry().hasBegun(id) || transactions.hasInquirer(id));
   }
 
   private TransactionId createId(GetCurrentTransaction request, long sequence) {

@@ -84,11 +84,17 @@ final class TransactionRegistry {
     return registration != null && registration.hasWrites();
   }
 
+  boolean hasBegun(TransactionId id) {
+    TransactionRegistration registration = findRegistration(id);
+    return registration != null && registration.hasBegun();
+  }
+
   /** Returns whether {@code added} states anything new. */
   boolean lacksRegistration(TransactionRegistration added) {
     TransactionRegistration known = findRegistration(added.transactionId());
     return known == null
         || (added.hasWrites() && !known.hasWrites())
+        || (added.hasBegun() && !known.hasBegun())
         || Arrays.stream(added.groupIds())
             .anyMatch(groupId -> Arrays.binarySearch(known.groupIds(), groupId) < 0);
   }
@@ -145,7 +151,8 @@ final class TransactionRegistry {
                 .sorted()
                 .distinct()
                 .toArray(),
-            Math.max(known.timeoutMillis(), added.timeoutMillis()));
+            Math.max(known.timeoutMillis(), added.timeoutMillis()),
+            known.hasBegun() || added.hasBegun());
     removeRegistration(id);
     getRegistrations(id.producerId()).add(merged);
     itemCount += countItems(merged);

@@ -19,8 +19,8 @@ public final class KafkajsRetryGuard {
   private static final int PRODUCE_VERSION = 7;
   private static final int METADATA_VERSION = 6;
 
-  /** A change this long after a request is not the failover of that request's call. */
-  private static final long MAX_FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** The default request timeout, and the longest retry backoff, of kafkajs. */
+  private static final long MAX_FAILOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final LoopContext context;
   private final LeaderChanges changes;
@@ -41,6 +41,9 @@ public final class KafkajsRetryGuard {
     /** Without this evidence every call may have one partition, and its retry is then safe. */
     boolean hasMultiPartitionCalls;
 
+    /** Nothing dates the metadata that the client used for a connection's first request. */
+    boolean wasFirstProduce;
+
     boolean wasRedirected;
     boolean hasFailedRefresh;
   }
@@ -55,10 +58,11 @@ public final class KafkajsRetryGuard {
     ConnectionState state = getState(request);
     long previousNanos = state.lastProduceNanos;
     state.lastProduceNanos = context.loop().getMonotonicNanos();
-    state.hasFailedRefresh = false;
+    state.wasFirstProduce = previousNanos == Long.MAX_VALUE;
     state.hasMultiPartitionCalls |= partitionCount > 1;
     if (state.hasMultiPartitionCalls) {
-      return changes.getLastAppointmentNanos() >= previousNanos
+      return state.hasFailedRefresh
+              || changes.getLastAppointmentNanos() >= previousNanos
               || hasChangeSince(previousNanos, topicNames, changes::getLastChangeNanos)
           ? Admission.DISCONNECT
           : Admission.ACCEPT;
@@ -83,7 +87,7 @@ public final class KafkajsRetryGuard {
     return mayBeFromKafkajs(request) && getState(request).hasMultiPartitionCalls;
   }
 
-  /** Returns false, once per Produce request, if its call could be retried with other leaders. */
+  /** Returns false, once per connection, if its last call could be retried with other leaders. */
   boolean admitRefresh(KafkaRequest request, MetadataRequestData data) {
     if (request.getVersion() != METADATA_VERSION || data.topics() == null) {
       return true;
@@ -92,13 +96,12 @@ public final class KafkajsRetryGuard {
     if (!state.hasMultiPartitionCalls || state.hasFailedRefresh) {
       return true;
     }
+    long startNanos = state.lastProduceNanos - (state.wasFirstProduce ? MAX_FAILOVER_NANOS : 0);
+    long endNanos = state.lastProduceNanos + MAX_FAILOVER_NANOS;
     state.hasFailedRefresh =
         data.topics().stream()
             .mapToLong(topic -> changes.getLastChangeNanos(topic.name()))
-            .anyMatch(
-                changeNanos ->
-                    changeNanos >= state.lastProduceNanos
-                        && changeNanos - state.lastProduceNanos < MAX_FAILOVER_NANOS);
+            .anyMatch(changeNanos -> changeNanos >= startNanos && changeNanos < endNanos);
     return !state.hasFailedRefresh;
   }
 

@@ -7,6 +7,7 @@ import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.broker.BatchSequence;
 import io.verdict.server.broker.Broker;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.RecordBatches;
@@ -239,7 +240,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
 
   /**
    * The client gives a batch's error to its pending commit. So an abortable error requires a logged
-   * abort, and a batch that follows the commit is discarded without an error.
+   * abort, except for the fast refusal without a quorum. A batch that follows the commit is
+   * discarded without an error.
    */
   private void protectRepeatedCommit(
       KafkaRequest request,
@@ -270,7 +272,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
               status -> {
                 Decision decision = status == null ? null : status.decision();
                 if (decision == null) {
-                  callback.accept(STATE_LOG_UNAVAILABLE);
+                  callback.accept(
+                      loop.shards.hasQuorum(id.shard()) ? STATE_LOG_UNAVAILABLE : result);
                 } else {
                   callback.accept(decision.isCommitted() ? afterCommit : result);
                 }

@@ -53,6 +53,9 @@ final class TransactionV1Handler {
 
   private static final class ConnectionState implements ConnectionAttachment {
     @Nullable Binding binding;
+
+    /** The binding of the last transaction whose commit this connection has reported. */
+    @Nullable Binding committed;
   }
 
   TransactionV1Handler(KafkaLoop loop) {
@@ -97,10 +100,8 @@ final class TransactionV1Handler {
           current -> {
             getState(request).binding =
                 new Binding(kafkaProducerId, current, /* isExact= */ true, getNowNanos());
-            if (request.getHeader().apiKey() == ApiKeys.ADD_OFFSETS_TO_TXN
-                && current.isOpen()
-                && !current.hasBegun()) {
-              registerTransaction(kafkaProducerId, current, reply);
+            if (current.isOpen() && !current.hasBegun()) {
+              registerTransaction(request, kafkaProducerId, current, reply);
             } else {
               reply.accept(Errors.NONE);
             }
@@ -111,20 +112,42 @@ final class TransactionV1Handler {
   /**
    * An application can commit although its offsets were not written. Such a transaction must not
    * count as unused, or the next one would get its sequence, and with it its delayed commit.
+   *
+   * <p>An add request that follows the previous commit on its connection is no delayed copy.
+   * Logging that lets the client abort on another connection before it has written anything.
    */
   private void registerTransaction(
-      long kafkaProducerId, CurrentTransaction current, Consumer<Errors> reply) {
-    loop.shards.registerTransaction(
+      KafkaRequest request,
+      long kafkaProducerId,
+      CurrentTransaction current,
+      Consumer<Errors> reply) {
+    Binding committed = getState(request).committed;
+    boolean hasBegun =
+        committed != null
+            && committed.kafkaProducerId() == kafkaProducerId
+            && committed.transaction().sequence() + 1 == current.sequence();
+    var registration =
         new TransactionRegistration(
             getTransactionId(kafkaProducerId, current),
             /* hasWrites= */ false,
             new int[0],
-            KafkaProducerId.decodeId(kafkaProducerId).getTimeoutMillis()),
-        error ->
-            reply.accept(
-                error == ErrorCode.NO_QUORUM || error == ErrorCode.DISK_FULL
-                    ? Errors.COORDINATOR_NOT_AVAILABLE
-                    : Errors.NONE));
+            KafkaProducerId.decodeId(kafkaProducerId).getTimeoutMillis(),
+            hasBegun);
+    if (request.getHeader().apiKey() == ApiKeys.ADD_OFFSETS_TO_TXN) {
+      loop.shards.registerTransaction(
+          registration,
+          error ->
+              reply.accept(
+                  error == ErrorCode.NO_QUORUM || error == ErrorCode.DISK_FULL
+                      ? Errors.COORDINATOR_NOT_AVAILABLE
+                      : Errors.NONE));
+      return;
+    }
+    if (hasBegun) {
+      // No outcome depends on this record, so the client does not wait for it.
+      loop.shards.registerTransaction(registration, error -> {});
+    }
+    reply.accept(Errors.NONE);
   }
 
   void endTransaction(KafkaRequest request, EndTxnRequestData data) {
@@ -235,6 +258,7 @@ final class TransactionV1Handler {
       sendResult(request, CoordinatorRequests.convertFailure(status));
     } else if (decision.isCommitted()) {
       getState(request).binding = null;
+      getState(request).committed = binding.isExact() ? binding : null;
       sendResult(request, data.committed() ? Errors.NONE : Errors.INVALID_TXN_STATE);
     } else if (binding.isExact()) {
       sendResult(request, ABORTED);
