@@ -9,7 +9,7 @@ import java.util.function.ToLongFunction;
 import org.apache.kafka.common.message.MetadataRequestData;
 
 /**
- * Prevents the retries in which kafkajs drops records. Its retry of a call skips each broker that
+ * Prevents most retries in which kafkajs drops records. Its retry of a call skips each broker that
  * has acknowledged its part, even if that broker has since become the leader of the failed part. So
  * after a change of leader, a broker acknowledges nothing until the client has refreshed its
  * metadata. If it has acknowledged already, it fails that refresh, and with it the call. See
@@ -41,9 +41,6 @@ public final class KafkajsRetryGuard {
     /** Without this evidence every call may have one partition, and its retry is then safe. */
     boolean hasMultiPartitionCalls;
 
-    /** Nothing dates the metadata that the client used for a connection's first request. */
-    boolean wasFirstProduce;
-
     boolean wasRedirected;
     boolean hasFailedRefresh;
   }
@@ -58,11 +55,10 @@ public final class KafkajsRetryGuard {
     ConnectionState state = getState(request);
     long previousNanos = state.lastProduceNanos;
     state.lastProduceNanos = context.loop().getMonotonicNanos();
-    state.wasFirstProduce = previousNanos == Long.MAX_VALUE;
+    state.hasFailedRefresh = false;
     state.hasMultiPartitionCalls |= partitionCount > 1;
     if (state.hasMultiPartitionCalls) {
-      return state.hasFailedRefresh
-              || changes.getLastAppointmentNanos() >= previousNanos
+      return changes.getLastAppointmentNanos() >= previousNanos
               || hasChangeSince(previousNanos, topicNames, changes::getLastChangeNanos)
           ? Admission.DISCONNECT
           : Admission.ACCEPT;
@@ -87,7 +83,7 @@ public final class KafkajsRetryGuard {
     return mayBeFromKafkajs(request) && getState(request).hasMultiPartitionCalls;
   }
 
-  /** Returns false, once per connection, if its last call could be retried with other leaders. */
+  /** Returns false, once per Produce request, if its call could be retried with other leaders. */
   boolean admitRefresh(KafkaRequest request, MetadataRequestData data) {
     if (request.getVersion() != METADATA_VERSION || data.topics() == null) {
       return true;
@@ -96,8 +92,8 @@ public final class KafkajsRetryGuard {
     if (!state.hasMultiPartitionCalls || state.hasFailedRefresh) {
       return true;
     }
-    long startNanos = state.lastProduceNanos - (state.wasFirstProduce ? MAX_FAILOVER_NANOS : 0);
-    long endNanos = state.lastProduceNanos + MAX_FAILOVER_NANOS;
+    long startNanos = state.lastProduceNanos;
+    long endNanos = startNanos + MAX_FAILOVER_NANOS;
     state.hasFailedRefresh =
         data.topics().stream()
             .mapToLong(topic -> changes.getLastChangeNanos(topic.name()))
