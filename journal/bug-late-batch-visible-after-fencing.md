@@ -10,11 +10,10 @@ where the cost is stated. A batch that reaches its leader before the decision ca
 | Rejected | Why |
 |---|---|
 | Remember the last ended transaction in the partition | It misses partitions that the transaction had not written to |
-| `TRANSACTION_ABORTABLE` after a commit | The Java client would pass it to the repeated commit, which had succeeded. The error is a fatal one instead |
-| Acknowledge and discard the batch | It loses an acknowledged record |
+| `TRANSACTION_ABORTABLE` after a commit | The Java client would pass it to the repeated commit, which had succeeded. |
+| Acknowledge and discard every such batch | It loses an acknowledged record, unless its `send` threw |
 
 Tests: `RegisteredTransactionTest.refusesNewBatchesAfterItsCommit` and `refusesNewBatchesAfterFencing`. Two differential scenarios
 had expected the acknowledgement of a late batch.
 
-Still open: that fatal error also reaches the repeated commit, so such an application learns the outcome only from `txn latest`.
-`RepeatedCommitIT.repeatedCommitSucceedsAfterARejectedSend`, expected to fail, shows it with the Java producer.
+The refusal at first [made the repeated commit fail](bug-rejected-send-fails-repeated-commit.md).

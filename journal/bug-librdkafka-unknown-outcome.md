@@ -6,8 +6,10 @@ Found by reading, with the other limits of [protocol V1](kafka-transactions-v1.m
 |---|---|
 | `txn latest` counts a repeated commit twice | [fixed](bug-txn-latest-reports-unwritten-commit.md) |
 | `txn latest` misses an open transaction during elections | fixed, since [its writes are logged](bug-held-commit-loses-flink-checkpoint.md) |
-| The abort of an unwritten transaction on a new connection is fatal | Open. It has the same bytes as an abort after a lost commit response, for which success would be a wrong answer. A logged AddPartitionsToTxn cannot tell them apart, since it may be a delayed copy |
+| The abort of an unwritten transaction on a new connection is fatal | Fixed if its add request followed the previous commit on one connection. That request is no delayed copy, so the shard logs that the transaction has begun. This costs one more state-log record per transaction, for which AddPartitionsToTxn does not wait |
+| The same, if that request was lost, was not logged yet, or used a new connection | Open. After a lost request the cluster has received the same bytes as after a lost commit response, for which success would be a wrong answer |
 | With `socket.max.fails` other than 1, a delayed request reaches a later transaction | Open. Both copies use one connection, and neither names its transaction |
 | `send_offsets_to_transaction` hangs after `list_topics` | Open. The client sends no request that a broker could answer |
 
-Test, expected to fail: `TransactionV1Test.abortOfAnUnwrittenTransactionSucceedsOnANewConnection`.
+Tests, in `TransactionV1Test`: `abortOfAnUnwrittenTransactionSucceedsOnANewConnection` and `abortFailsAfterADelayedAddAndACommitWithALostResponse`.
+`abortSucceedsAfterALostAddRequest` is expected to fail.

@@ -1,6 +1,6 @@
 // Moves the odd partitions to the leader of the even ones, and twice sends a record to each partition.
 // Prints each round's result and its count of stored records, for ExternalClientsIT.
-// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call
+// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call|during-small-call
 const library = `${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`;
 const { Kafka, logLevel } = require(library);
 const { connect } = require("node:net");
@@ -9,6 +9,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const [servers, mode] = process.argv.slice(2);
 const topic = `kafkajs-${mode}`;
 const partitions = mode === "during-call" ? [0, 1, 2, 3] : [0, 1];
+const movesDuringCall = mode.startsWith("during-");
 const config = { brokers: servers.split(","), logLevel: logLevel.NOTHING };
 const kafka = new Kafka(config);
 const admin = kafka.admin();
@@ -56,7 +57,7 @@ async function sendAfterLeaderChange() {
   const messages = partitions.map((partition) => ({ partition, value: "order" }));
   await producer.connect();
   await waitUntil(() => producer.send({ topic, messages }));
-  if (mode !== "during-call") {
+  if (!movesDuringCall) {
     await placePartitions(1);
   }
 
@@ -64,14 +65,14 @@ async function sendAfterLeaderChange() {
   for (let round = 0; round < 2; round++) {
     let initialCount;
     await waitUntil(async () => (initialCount = await countRecords()));
-    const delayedSocket = mode === "during-call" && round === 0 ? socketsByPort.get(brokers[1].port) : null;
+    const delayedSocket = movesDuringCall && round === 0 ? socketsByPort.get(brokers[1].port) : null;
     delayedSocket?.cork();
     const pendingResult = Promise.all(calls.map((call) => producer.send({ topic, messages: call }))).then(
       () => "resolved",
       () => "rejected",
     );
     if (delayedSocket) {
-      await waitUntil(async () => (await countRecords()) === initialCount + 2);
+      await waitUntil(async () => (await countRecords()) === initialCount + partitions.length / 2);
       await placePartitions(1);
       delayedSocket.uncork();
     }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third-party clients and tools that .ci/install-kafka-clients installs. */
 @EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
@@ -221,6 +222,12 @@ class ExternalClientsIT {
   void kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged() throws Exception {
     assertThat(sendAfterLeaderChange("during-call"))
         .containsExactly("rejected, 2 stored", "resolved, 4 stored");
+  }
+
+  @Test
+  @ExpectedToFail("kafkajs-retry-drops-moved-partition: the requests equal those of two safe calls")
+  void kafkajsDropsNothingWithOnePartitionPerBroker() throws Exception {
+    assertThat(sendAfterLeaderChange("during-small-call")).doesNotContain("resolved, 1 stored");
   }
 
   private static List<String> sendAfterLeaderChange(String mode) throws Exception {
