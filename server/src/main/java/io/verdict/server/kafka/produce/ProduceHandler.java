@@ -251,7 +251,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       Consumer<Result> callback) {
     // Without the repetition of EndTxn, the batch may have accepted records.
     Result afterCommit = loop.node.isEndTxnRetryRequired() ? DISCARDED : COMMITTED_WITHOUT_BATCH;
-    if (result.error() != Errors.TRANSACTION_ABORTABLE) {
+    if (result.error() != Errors.TRANSACTION_ABORTABLE || !loop.shards.hasQuorum(id.shard())) {
       callback.accept(result.equals(COMMITTED_WITHOUT_BATCH) ? afterCommit : result);
       return;
     }
@@ -272,8 +272,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
               status -> {
                 Decision decision = status == null ? null : status.decision();
                 if (decision == null) {
-                  callback.accept(
-                      loop.shards.hasQuorum(id.shard()) ? STATE_LOG_UNAVAILABLE : result);
+                  callback.accept(STATE_LOG_UNAVAILABLE);
                 } else {
                   callback.accept(decision.isCommitted() ? afterCommit : result);
                 }
