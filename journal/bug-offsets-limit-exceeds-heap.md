@@ -16,3 +16,6 @@ on disk, which was not attempted.
 
 Tests: `GroupLimitsTest.derivesTheLimitFromTheHeapAndTheReplicasOfABroker`, `refusesRetriablyWhileUncommittedOffsetsFillTheLimit` and
 `chargesAJoinForTheHeapOfItsUnknownTopics`.
+
+Still open: 0.2 did not hold its documented 8 million offsets with the default heap either, but it exited only at over four times today's limit.
+`OffsetsCapacityTest` is expected to fail. It checks the limit; no test covers the start with too small a heap.

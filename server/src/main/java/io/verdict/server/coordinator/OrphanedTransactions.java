@@ -13,54 +13,50 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Enforces the timeout of registered transactions that no partition does: each is deleted, or never
- * stored the write. The timeout starts when this leader first sees the registration, and again
- * after an outage of one of its partitions.
+ * Measures the timeout of registered transactions, for those that no partition enforces: each is
+ * deleted, or never stored the write. Every replica measures, so that an election restarts no
+ * timeout. An outage of one of the transaction's partitions does not count.
  */
 final class OrphanedTransactions {
   private static final long SCAN_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private final ShardState state;
   private final ClusterView cluster;
-  private final InquiryTable inquiries;
   private final Clock clock;
-  private Map<TransactionId, Long> startNanosById = Map.of();
-  private long nextScanNanos;
+  private Map<TransactionId, Long> ageNanosById = Map.of();
+  private long lastScanNanos;
 
-  OrphanedTransactions(ShardState state, ClusterView cluster, InquiryTable inquiries, Clock clock) {
-    this.state = state;
+  OrphanedTransactions(ClusterView cluster, Clock clock) {
     this.cluster = cluster;
-    this.inquiries = inquiries;
     this.clock = clock;
-    nextScanNanos = clock.getMonotonicNanos();
+    lastScanNanos = clock.getMonotonicNanos();
   }
 
   /** Passes a transaction to {@code onExpired} in each scan from its timeout to its decision. */
-  void onTick(Consumer<TransactionId> onExpired) {
+  void onTick(TransactionRegistry registry, Consumer<TransactionId> onExpired) {
     long nowNanos = clock.getMonotonicNanos();
-    if (nowNanos < nextScanNanos) {
+    if (nowNanos - lastScanNanos < SCAN_INTERVAL_NANOS) {
       return;
     }
-    nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
-    Map<TransactionId, Long> previous = startNanosById;
-    startNanosById = new HashMap<>();
-    for (TransactionRegistration registration : state.getRegistry().getAllRegistrations()) {
+    // A paused process may have missed an outage.
+    long observedNanos = Math.min(nowNanos - lastScanNanos, 2 * SCAN_INTERVAL_NANOS);
+    lastScanNanos = nowNanos;
+    Map<TransactionId, Long> previous = ageNanosById;
+    ageNanosById = new HashMap<>();
+    for (TransactionRegistration registration : registry.getAllRegistrations()) {
       TransactionId id = registration.transactionId();
-      if (registration.groupIds().length > 0
-          && Arrays.stream(registration.groupIds())
-              .allMatch(groupId -> isDeleted(groupId) || cluster.hasQuorum(groupId))) {
-        long startNanos = previous.getOrDefault(id, nowNanos);
-        startNanosById.put(id, startNanos);
-        if (nowNanos - startNanos >= MILLISECONDS.toNanos(registration.timeoutMillis())
-            && inquiries.getInquirers(id).stream()
-                .allMatch(partition -> isDeleted(partition.groupId()))) {
-          onExpired.accept(id);
-        }
+      boolean isAvailable = Arrays.stream(registration.groupIds()).noneMatch(this::isOffline);
+      Long previousNanos = previous.get(id);
+      long ageNanos = previousNanos == null ? 0 : previousNanos + (isAvailable ? observedNanos : 0);
+      ageNanosById.put(id, ageNanos);
+      if (isAvailable
+          && registration.groupIds().length > 0
+          && ageNanos >= MILLISECONDS.toNanos(registration.timeoutMillis())) {
+        onExpired.accept(id);
       }
     }
   }
 
-  private boolean isDeleted(int groupId) {
-    return cluster.getMetadata().isPartitionDeleted(groupId);
+  private boolean isOffline(int groupId) {
+    return !cluster.getMetadata().isPartitionDeleted(groupId) && !cluster.hasQuorum(groupId);
   }
 }

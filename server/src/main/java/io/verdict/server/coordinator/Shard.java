@@ -34,6 +34,7 @@ final class Shard implements StateMachine {
   private final CoordinatorConfig config;
   private final Consumer<Replica> leadershipListener;
   private final LossDeclarer lossDeclarer;
+  private final OrphanedTransactions orphanedTransactions;
   private ShardState state;
   private @Nullable ShardLeader leader;
 
@@ -58,6 +59,7 @@ final class Shard implements StateMachine {
     this.lossDeclarer = new LossDeclarer(context, replica, lossPolicy);
     this.leadershipListener = leadershipListener;
     this.context = context;
+    orphanedTransactions = new OrphanedTransactions(context.cluster(), context.loop());
     this.replica = replica;
     this.store = store;
     this.brokers = brokers;
@@ -168,6 +170,13 @@ final class Shard implements StateMachine {
     if (leader != null) {
       leader.onTick();
     }
+    orphanedTransactions.onTick(
+        state.getRegistry(),
+        id -> {
+          if (leader != null) {
+            leader.transactions().abortOrphanedTransaction(id);
+          }
+        });
     deleteOldSegments();
   }
 

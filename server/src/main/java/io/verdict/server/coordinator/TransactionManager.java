@@ -28,7 +28,6 @@ final class TransactionManager {
   private final CommitQueue commitQueue;
   private final InquiryTable inquiries;
   private final TransactionDecider decider;
-  private final OrphanedTransactions orphanedTransactions;
 
   /** A decision of a closed epoch, and the principal that opened that epoch. */
   private record ClosedDecision(String owner, Decision decision) {}
@@ -62,8 +61,6 @@ final class TransactionManager {
             responder,
             maxPendingRequests,
             context);
-    orphanedTransactions =
-        new OrphanedTransactions(state, context.cluster(), inquiries, context.loop());
   }
 
   /** Returns whether the log, a request or an inquiry shows an undecided transaction. */
@@ -80,7 +77,14 @@ final class TransactionManager {
 
   void onTick() {
     inquiries.onTick(this::expireHeldCommit);
-    orphanedTransactions.onTick(decider::abortExpiredTransaction);
+  }
+
+  /** Aborts the expired transaction {@code id}, unless a partition enforces its timeout. */
+  void abortOrphanedTransaction(TransactionId id) {
+    if (inquiries.getInquirers(id).stream()
+        .allMatch(partition -> metadata.isPartitionDeleted(partition.groupId()))) {
+      decider.abortExpiredTransaction(id);
+    }
   }
 
   /**
