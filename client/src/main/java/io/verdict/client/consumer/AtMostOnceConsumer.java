@@ -2,17 +2,12 @@ package io.verdict.client.consumer;
 
 import io.verdict.client.OutcomeProducer;
 import io.verdict.client.OutcomeResolver;
+import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.protocol.ErrorCode;
-import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.net.SocketException;
-import java.net.UnknownHostException;
-import java.net.http.HttpTimeoutException;
-import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,10 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -42,7 +35,6 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -71,6 +63,9 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
   private final RecordHandler<K, V> handler;
   private final Executor executor;
   private final CompletedRanges<K, V> completedRanges;
+  private final TopicEpochs topicEpochs;
+  private final DeserializationRetries deserializationRetries =
+      new DeserializationRetries(System::nanoTime);
 
   /** The poll whose offsets are not committed yet. It is finished before the next one. */
   private ConsumerRecords<K, V> records = ConsumerRecords.empty();
@@ -88,7 +83,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       OutcomeProducer<?, ?> producer,
       OutcomeResolver resolver,
       UUID clusterId,
-      Function<String, Optional<UUID>> findTopicId,
+      Function<String, Optional<TopicDescription>> findTopic,
       Collection<String> topics,
       RecordHandler<K, V> handler,
       Executor executor) {
@@ -98,7 +93,9 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     this.resolver = resolver;
     this.handler = handler;
     this.executor = executor;
-    completedRanges = new CompletedRanges<>(consumer, rangeStore, clusterId, findTopicId);
+    topicEpochs = new TopicEpochs(findTopic);
+    completedRanges =
+        new CompletedRanges<>(consumer, rangeStore, clusterId, topicEpochs::findTopicId);
     consumer.subscribe(topics, completedRanges);
   }
 
@@ -146,7 +143,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
           producer,
           admin,
           producer.getClusterId(),
-          topic -> findTopicId(admin, topic),
+          topic -> findTopic(admin, topic),
           topics,
           handler,
           executor);
@@ -174,6 +171,12 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     }
     if (admitted == null) {
       admitted = completedRanges.admitRecords(records);
+    } else if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
+      // The cluster may have been restored since the previous attempt.
+      admitted.keySet().stream()
+          .map(TopicPartition::topic)
+          .distinct()
+          .forEach(topicEpochs::refreshTopic);
     }
     if (deliveries.isEmpty()) {
       deliveries =
@@ -194,7 +197,9 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
                 .map(
                     delivery ->
                         CompletableFuture.completedFuture(delivery)
-                            .thenCompose(started -> started.advanceClaim(producer, resolver)))));
+                            .thenCompose(
+                                started ->
+                                    started.advanceClaim(producer, resolver, topicEpochs)))));
     if (!deliveries.stream().allMatch(Delivery::isClaimDecided)) {
       sleepBeforeRetry();
       return 0;
@@ -222,7 +227,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
       deserializationFailure = null;
       return consumer.poll(timeout);
     } catch (RecordDeserializationException failure) {
-      if (isTransient(failure)) {
+      if (deserializationRetries.shouldRetry(failure)) {
         throw failure;
       }
       deserializationFailure = failure;
@@ -243,30 +248,6 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
               failure.headers(),
               Optional.empty()));
     }
-  }
-
-  /** A deserializer may depend on a service, such as a schema registry. */
-  private static boolean isTransient(@Nullable Throwable failure) {
-    return failure instanceof RetriableException
-        || failure instanceof SocketException
-        || failure instanceof InterruptedIOException
-        || failure instanceof UnknownHostException
-        || failure instanceof HttpTimeoutException
-        || failure instanceof SSLException
-        || failure instanceof ClosedChannelException
-        || failure instanceof TimeoutException
-        || (failure != null && (isFromHttpClient(failure) || isTransient(failure.getCause())));
-  }
-
-  /** The JDK's HTTP clients report a closed connection with the exceptions that parsers use. */
-  private static boolean isFromHttpClient(Throwable failure) {
-    return failure instanceof IOException
-        && Arrays.stream(failure.getStackTrace())
-            .limit(1)
-            .anyMatch(
-                frame ->
-                    "java.net.http".equals(frame.getModuleName())
-                        || frame.getClassName().startsWith("sun.net."));
   }
 
   @SuppressWarnings({"deprecation", "removal"}) // kafka-clients 3.9 has no other constructor.
@@ -307,9 +288,9 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     }
   }
 
-  private static Optional<UUID> findTopicId(VerdictAdmin admin, String topic) {
+  private static Optional<TopicDescription> findTopic(VerdictAdmin admin, String topic) {
     try {
-      return Optional.of(admin.describeTopic(topic).topicId());
+      return Optional.of(admin.describeTopic(topic));
     } catch (VerdictException failure) {
       if (failure.getErrorCode() == ErrorCode.UNKNOWN_TOPIC) {
         return Optional.empty();

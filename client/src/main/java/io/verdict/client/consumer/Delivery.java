@@ -74,7 +74,8 @@ final class Delivery<K, V> {
   }
 
   /** Makes one attempt to commit the key, or to resolve the previous attempt. */
-  CompletableFuture<Void> advanceClaim(OutcomeProducer<?, ?> producer, OutcomeResolver resolver) {
+  CompletableFuture<Void> advanceClaim(
+      OutcomeProducer<?, ?> producer, OutcomeResolver resolver, TopicEpochs topicEpochs) {
     if (state instanceof InDoubt inDoubt) {
       return resolver
           .resolveOutcomeAsync(inDoubt.handle())
@@ -84,7 +85,7 @@ final class Delivery<K, V> {
     if (state instanceof Unclaimed unclaimed) {
       try {
         Transaction transaction =
-            producer.beginTransaction(unclaimed.key(), getEarliestClaimTime());
+            producer.beginTransaction(unclaimed.key(), getEarliestClaimTime(topicEpochs));
         return producer
             .commitTransactionAsync(transaction)
             .thenAccept(outcome -> applyOutcome(unclaimed.key(), outcome));
@@ -122,10 +123,14 @@ final class Delivery<K, V> {
     }
   }
 
-  /** No claim precedes its record, but one with no timestamp or a future one may be of any age. */
-  private Instant getEarliestClaimTime() {
+  /**
+   * No claim precedes its record, but a timestamp may be missing, or ahead even of a later loss.
+   */
+  private Instant getEarliestClaimTime(TopicEpochs topicEpochs) {
     Instant timestamp = Instant.ofEpochMilli(Math.max(0, record.timestamp()));
-    return timestamp.isAfter(Instant.now().plus(MAX_CLOCK_SKEW)) ? Instant.EPOCH : timestamp;
+    return timestamp.isAfter(Instant.now().plus(MAX_CLOCK_SKEW)) || topicEpochs.precedesLoss(record)
+        ? Instant.EPOCH
+        : timestamp;
   }
 
   private void reconcileRecord(ReconciliationCause cause) {

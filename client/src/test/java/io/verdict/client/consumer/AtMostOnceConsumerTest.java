@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.client.OutcomeProducer;
+import io.verdict.client.TopicDescription;
 import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.Limits;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -37,7 +39,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AtMostOnceConsumerTest {
   private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
@@ -51,6 +52,7 @@ class AtMostOnceConsumerTest {
   private Optional<UUID> topicId = Optional.of(new UUID(0, 1));
   private UUID clusterId = new UUID(1, 1);
   private int leaderEpoch = 1;
+  private int partitionEpoch = 1;
   private long timestamp = 1;
   private Executor executor = Runnable::run;
   private Runnable afterCall = () -> {};
@@ -162,15 +164,30 @@ class AtMostOnceConsumerTest {
   }
 
   @Test
-  @ExpectedToFail("at-most-once-restore-with-future-timestamp: the timestamp postdates the loss")
   void doesNotProcessAgainAfterARestoreIfTheTimestampWasAhead() {
     timestamp = Instant.now().plusSeconds(600).toEpochMilli();
     finishPoll(openConsumer(0, "a"));
     forgetEarlierKeys();
     rangeStore.commitSync(Map.of(PARTITION, new OffsetAndMetadata(0)));
+    partitionEpoch += Limits.SKIPPED_EPOCH_COUNT;
     finishPoll(openConsumer(0, "a"));
+    leaderEpoch = partitionEpoch;
+    finishPoll(openConsumer(1, "b"));
 
-    assertThat(calls).containsExactly("process a", "CLAIM_UNVERIFIABLE a");
+    assertThat(calls).containsExactly("process a", "CLAIM_UNVERIFIABLE a", "process b");
+  }
+
+  @Test
+  void detectsARestoreBetweenTwoAttemptsOfAClaim() {
+    timestamp = Instant.now().plusSeconds(600).toEpochMilli();
+    forgetEarlierKeys().abortNextCommit(AbortReason.TIMED_OUT);
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
+    assertThat(consumer.processRecords(Duration.ZERO)).isZero();
+    partitionEpoch += Limits.SKIPPED_EPOCH_COUNT;
+
+    finishPoll(consumer);
+
+    assertThat(calls).containsExactly("CLAIM_UNVERIFIABLE a");
   }
 
   @ParameterizedTest
@@ -393,7 +410,7 @@ class AtMostOnceConsumerTest {
             producer,
             cluster,
             clusterId,
-            topic -> topicId,
+            topic -> topicId.map(this::describeTopic),
             List.of("orders"),
             new Handler(),
             executor);
@@ -402,6 +419,15 @@ class AtMostOnceConsumerTest {
     source.seek(PARTITION, startOffset);
     addRecords(startOffset, keys);
     return consumer;
+  }
+
+  private TopicDescription describeTopic(UUID id) {
+    return new TopicDescription(
+        "orders",
+        id,
+        Map.of(),
+        List.of(
+            new TopicDescription.Partition(0, 0, 1, partitionEpoch, List.of(1), true, List.of())));
   }
 
   private void addRecords(long startOffset, String... keys) {
@@ -423,7 +449,7 @@ class AtMostOnceConsumerTest {
   }
 
   /** Models a cluster that has forgotten every key that was created before now. */
-  private void forgetEarlierKeys() {
+  private MockVerdictProducer<String, String> forgetEarlierKeys() {
     Instant horizon = Instant.now();
     MockVerdictProducer<String, String> empty = new MockVerdictProducer<>();
     producer =
@@ -438,6 +464,7 @@ class AtMostOnceConsumerTest {
                   }
                   return method.invoke(empty, arguments);
                 });
+    return empty;
   }
 
   private final class Handler implements RecordHandler<String, String> {

@@ -25,6 +25,9 @@ public final class Limits {
   /** The UTF-8 length of an idempotency key or a transactional id. */
   public static final int MAX_KEY_BYTES = 255;
 
+  /** A restore or a recovery skips at least this many leader epochs. Clients rely on the gap. */
+  public static final int SKIPPED_EPOCH_COUNT = 10_000;
+
   private Limits() {}
 
   /**

@@ -1,0 +1,91 @@
+package io.verdict.client.consumer;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/**
+ * Decides which failures of a deserializer are retried. It may depend on a service, such as a
+ * schema registry. An exception cannot prove that the record is not its cause, so only the
+ * application's own {@link RetriableException} is retried without a timeout.
+ */
+final class DeserializationRetries {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /** Causes can form a cycle. */
+  private static final int MAX_CAUSE_COUNT = 100;
+
+  /** {@code HttpURLConnection} has the status only in its message. */
+  private static final Pattern RETRIABLE_STATUS =
+      Pattern.compile("HTTP response code: (408|429|5\\d\\d) ");
+
+  private record FirstFailure(long offset, long nanos) {}
+
+  private final LongSupplier monotonicClock;
+  private final Map<TopicPartition, FirstFailure> firstFailures = new HashMap<>();
+
+  DeserializationRetries(LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
+  }
+
+  boolean shouldRetry(RecordDeserializationException failure) {
+    List<Throwable> causes =
+        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+            .limit(MAX_CAUSE_COUNT)
+            .toList();
+    if (causes.stream().anyMatch(RetriableException.class::isInstance)) {
+      return true;
+    }
+    if (causes.stream().noneMatch(DeserializationRetries::isNetworkError)) {
+      return false;
+    }
+    long nowNanos = monotonicClock.getAsLong();
+    FirstFailure first =
+        firstFailures.merge(
+            failure.topicPartition(),
+            new FirstFailure(failure.offset(), nowNanos),
+            (earlier, current) -> earlier.offset() == current.offset() ? earlier : current);
+    return nowNanos - first.nanos() < TIMEOUT.toNanos();
+  }
+
+  private static boolean isNetworkError(Throwable failure) {
+    return failure instanceof SocketException
+        || failure instanceof InterruptedIOException
+        || failure instanceof UnknownHostException
+        || failure instanceof HttpTimeoutException
+        || failure instanceof SSLException
+        || failure instanceof ClosedChannelException
+        || failure instanceof TimeoutException
+        || (failure instanceof IOException && isHttpFailure(failure));
+  }
+
+  /** The JDK's HTTP clients report a closed connection with the exceptions that parsers use. */
+  private static boolean isHttpFailure(Throwable failure) {
+    return RETRIABLE_STATUS.matcher(failure.toString()).find()
+        || Arrays.stream(failure.getStackTrace())
+            .limit(1)
+            .anyMatch(
+                frame ->
+                    "java.net.http".equals(frame.getModuleName())
+                        || frame.getClassName().startsWith("sun.net.www.http.")
+                        || (frame.getClassName().startsWith("sun.net.")
+                            && frame.getClassName().endsWith("Stream")));
+  }
+}
