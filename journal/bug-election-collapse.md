@@ -50,10 +50,38 @@ An older controller gets no window. The effect on the peak rate was not measured
 
 **Tests:** `ControllerOverloadTest`. Its tests of elections and of expired transactions time out without the fix.
 
+## Many producers
+
+Each producer admits at least 64 calls, so many producers together overfill a slow shard. Also, after an election a broker queued its repeated votes behind its newer ones, although a commit needs the votes of all its brokers.
+
+A broker now repeats votes in their original order. It estimates each shard's backlog by Little's law (`VoteBacklog`), and tells the sender of each further vote for how long to refuse transactions (`ShardOverloaded`).
+A lower limit in the producer was not built: it cannot tell a backlog from a failover. Simulated, with 500 checkouts/s and both changes:
+
+| Producers, cost per message, duration | Committed | `UNKNOWN` | Longest call |
+|---|---|---|---|
+| 20, 650 µs, 12 s, before | 724 | 2,056 | 9.1 s |
+| The same, after | 2,339 | 0 | 4.9 s |
+| 100, 650 µs, 24 s, before | 793 | 11,207 | 9.1 s |
+| 100, 650 µs, 18 s, after | 2,827 | 4 | 9.1 s |
+
+Real processes: five controllers shared one core with busy loops for 30 s, under stalls, jitter and a deposal every 3 s. 100 producers offered 3,000 checkouts/s, and a recorder other than `bench` timed whole calls.
+Each row is one run, without a history check. Other load on the machine varied greatly, so the rows **show no gain**. No call took over 9.2 s, and every backlog drained when the busy loops ended.
+
+| Busy loops | Build | Committed | `OVERLOADED` | `NO_QUORUM` | `UNKNOWN` | Longest resolution |
+|---|---|---|---|---|---|---|
+| 30 | 0.2.0 | 94,511 | 18,340 | 59,633 | 8,978 | 21.7 s |
+| 30 | before | 96,653 | 9,524 | 69,134 | 6,151 | 21.5 s |
+| 30 | after | 87,593 | 4,969 | 83,130 | 5,770 | 22.2 s |
+| 10 | 0.2.0 | 130,502 | 24,764 | 23,792 | 2,404 | 19.1 s |
+| 10 | after | 128,152 | 38,276 | 14,728 | 306 | 8.1 s |
+
+**Cost:** one message of wire version 3, and `OVERLOADED` refusals after a stall of 2 s under load, instead of 4 s.
+**Test:** `commitsEveryAdmittedCallOfManyProducersDuringElections`, which failed before.
+
 ## Open
 
-- A producer always admits 64 calls, and more until it notices a queue. If the shards cannot finish those between elections, some end as `UNKNOWN`
-  (`commitsEveryAdmittedCallOfManyProducersDuringElections`, expected to fail). Evidence reads, producers' abort requests and stock producers' requests have no window.
-- Severely starved real controllers still cause `NO_QUORUM` refusals, presumably because they confirm no quorum for 2.4 s. That was not examined, and no deterministic test shows it.
+- Calls are admitted for the 1 to 2 s before a report, and for a write's round trip after each pause. If a shard loses most of its capacity at once, some of those end as `UNKNOWN`
+  (`commitsEveryAdmittedCallAfterASuddenLossOfMostCapacity`, expected to fail). Older clients and commits without votes get no report. Evidence reads, producers' abort requests and stock producers' requests have no window.
+- Severely starved real controllers still cause late resolutions and `NO_QUORUM` refusals, presumably because they confirm no quorum for 2.4 s. That was not examined, and no deterministic test shows it.
 - On the stand-in at 40,000/s and 27 cores, [three runs](cost-of-the-fixes.md#elections-with-too-little-cpu) had no failed checkout, `UNKNOWN` or refusal. Only one of three runs without the fix had any,
   so that is weak evidence. A cold start into that load was not repeated.

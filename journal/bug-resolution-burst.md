@@ -7,4 +7,6 @@
 **Fix.** Each answer of a group ends the backoff of the oldest request that it refused as `OVERLOADED` (`RetryScheduler.resendOverloadedRequest`). That keeps its queue full, at a cost of at most one
 resend per answer. A shorter backoff would multiply the refusals, and a higher limit in the simulator would hide the bug. Resolutions that exceed the shard's real capacity for 10 s are still late.
 
+The seeds' small limit, which had been raised to 128, is 32 again, as is that of the test.
+
 **Test.** `ControllerOverloadTest.answersABurstOfResolutionsFarAboveTheQueueLimitInTime` failed first. Both seeds pass on 0.2.0 with this change and [that of the cooldowns](bug-slow-successor.md).

@@ -11,7 +11,7 @@ the simulator's queue limit has [its own account](bug-resolution-burst.md). With
 | The independent check allowed admissions for 3 s after a quorum's loss | It allows the documented 2.4 s. `CorruptedHistoryTest` has an admission after 2.5 s |
 | Independent runs counted a resolution's 10 s from the cluster's health, and two checked under 40 refusals | Repeated below. The time counts from when a controller majority accepts connections; `CorruptedHistoryTest` shows that unhealthy partitions excuse nothing |
 | A simulated OffsetFetch named its partition (e5c048a) | It asks for all again. The failure was [the server's](bug-offset-listing-omits-pending-offset.md), and is fixed |
-| Compacted partitions did not need equal applied indexes (e5c048a) | They do. A compaction without writers must end, so a failure like seed 40045705, one in 100,000, needs an examination. That seed was not replayed |
+| Compacted partitions did not need equal applied indexes (e5c048a) | They do. A compaction without writers must end, so a failure like seed 40045705, one in 100,000, needs an examination. That seed still fails at e111bc6, where the replicas of two partitions end at most 4 entries apart. Why their appends did not end is unexamined |
 | The planted bug `old-metadata-deletes-a-voter` was left uncaught | Its patch names a scripted test, which was seen to fail with it |
 
 ## Restored in part

@@ -45,6 +45,7 @@ final class AdmissionController {
     long firstSlowResponseNanos;
     double limit;
     long limitExpiryNanos = Long.MIN_VALUE;
+    long pauseEndNanos = Long.MIN_VALUE;
 
     Window(int minLimit) {
       this.minLimit = minLimit;
@@ -97,7 +98,7 @@ final class AdmissionController {
   /** Returns whether {@code destination} is at its limit, which the caller must then enforce. */
   boolean isSaturated(int destination, long nowNanos) {
     Window window = windows.get(destination);
-    return window != null && isFull(window, nowNanos);
+    return window != null && (nowNanos < window.pauseEndNanos || isFull(window, nowNanos));
   }
 
   /** As {@link #isSaturated}, for a transaction whose partitions are not known yet. */
@@ -184,6 +185,12 @@ final class AdmissionController {
   void restartShard(int shard, long nowNanos) {
     startLimit(getWindow(getShardDestination(shard)), RESTART_LIMIT, nowNanos);
     startLimit(producerWindow, 2.0 * producerWindow.callCount, nowNanos);
+  }
+
+  /** Admits nothing on a shard until {@code endNanos}, because a broker has reported a backlog. */
+  void pauseShard(int shard, long endNanos) {
+    Window window = getWindow(getShardDestination(shard));
+    window.pauseEndNanos = Math.max(window.pauseEndNanos, endNanos);
   }
 
   /** Returns the shortest response time of the current and the previous interval. */

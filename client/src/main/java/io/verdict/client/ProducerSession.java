@@ -6,6 +6,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.GatewayMessage.ShardOverloaded;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -93,6 +94,8 @@ final class ProducerSession implements GatewayClient.Listener {
       driver.closedKeys.receiveReport(report);
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
       registry.advanceLogTime(logTime.shard(), logTime.logTimeMillis());
+    } else if (message instanceof ShardOverloaded report) {
+      registry.pauseShard(report.shard(), TimeUnit.MILLISECONDS.toNanos(report.pauseMillis()));
     }
   }
 

@@ -198,6 +198,10 @@ final class TransactionRegistry {
     admission.restartShard(shard, clock.getMonotonicNanos());
   }
 
+  synchronized void pauseShard(int shard, long pauseNanos) {
+    admission.pauseShard(shard, clock.getMonotonicNanos() + pauseNanos);
+  }
+
   /** Returns {@code Long.MAX_VALUE} without calls. They are not in the order of their deadlines. */
   synchronized long getEarliestDeadlineNanos() {
     return calls.stream().mapToLong(call -> call.deadlineNanos).min().orElse(Long.MAX_VALUE);

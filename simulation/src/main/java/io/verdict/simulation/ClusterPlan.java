@@ -104,7 +104,7 @@ record ClusterPlan(
             ? context.drawDuration(2_000, 20_000)
             : defaults.producerIdleTimeout(),
         defaults.maxOpenProducers(),
-        context.drawElement(List.of(128, defaults.maxPendingRequests())),
+        context.drawElement(List.of(32, defaults.maxPendingRequests())),
         context.drawElement(List.of(1, 16, 1024)) * KIB);
   }
 

@@ -36,9 +36,14 @@ class ControllerOverloadTest {
   }
 
   @Test
-  @ExpectedToFail("election-collapse: each producer admits 64 calls, however slow its shard is")
   void commitsEveryAdmittedCallOfManyProducersDuringElections() {
     assertAnswersDuringElections(650, 20, COMMITTED, OVERLOADED);
+  }
+
+  @Test
+  @ExpectedToFail("election-collapse: calls are admitted until a broker reports the backlog")
+  void commitsEveryAdmittedCallAfterASuddenLossOfMostCapacity() {
+    assertAnswersDuringElections(1_400, 20, COMMITTED, OVERLOADED);
   }
 
   @Test
@@ -60,7 +65,7 @@ class ControllerOverloadTest {
 
   @Test
   void answersABurstOfResolutionsFarAboveTheQueueLimitInTime() {
-    Scenario scenario = startCluster(128);
+    Scenario scenario = startCluster(32);
     Resolver resolver = new Resolver(scenario.context, scenario.cluster, "resolver");
     scenario.network.setDelay(ofMillis(5), ofMillis(6));
 

@@ -145,6 +145,13 @@ public sealed interface GatewayMessage extends Message {
   record BacklogReport(long messageCount, boolean congested) implements GatewayMessage, NodeOnly {}
 
   /**
+   * Tells the sender of a {@link VotingWrite} that its vote is behind a backlog, and that it should
+   * refuse new transactions of {@code shard} for {@code pauseMillis}. Wire version 3.
+   */
+  @Tag(42)
+  record ShardOverloaded(int shard, int pauseMillis) implements GatewayMessage {}
+
+  /**
    * Acknowledges all voting writes of a transaction, before the answer to its commit request.
    *
    * @param baseOffsets as in {@code WriteResponse}, by part index

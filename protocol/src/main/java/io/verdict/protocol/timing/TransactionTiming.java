@@ -31,6 +31,24 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
+  /**
+   * Returns the age of undecided votes at which their shard may be overloaded. Without a report of
+   * congestion it exceeds a failover.
+   */
+  public long getMaxVoteAgeNanos(boolean isCongested) {
+    return (isCongested ? 2 : 4) * timing.getDurableResponseNanos();
+  }
+
+  /** Returns the time in which an overloaded shard should be able to decide its backlog. */
+  public long getTargetBacklogNanos() {
+    return 3 * timing.getDurableResponseNanos();
+  }
+
+  /** Returns the longest time for which one report of an overloaded shard stops a producer. */
+  public long getMaxAdmissionPauseNanos() {
+    return PromiseLimits.COMMIT_NANOS / 3;
+  }
+
   /** Returns by how much the outcome of a later transaction may overtake that of an earlier one. */
   public long getPushReorderingNanos() {
     return timing.getResponseNanos();

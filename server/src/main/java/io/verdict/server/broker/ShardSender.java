@@ -108,9 +108,23 @@ final class ShardSender implements ClusterView.Listener {
 
   /** Returns whether the shard's leader is behind with the votes of this loop or of others. */
   boolean hasBacklog(int shard) {
+    return queues.containsKey(new Route(Kind.VOTE, shard)) || isCongested(shard);
+  }
+
+  /** Returns whether the shard's leader has recently reported that it is short of CPU. */
+  boolean isCongested(int shard) {
+    CongestionWindow window = windows.get(findConnection(new Route(Kind.VOTE, shard)));
+    return window != null && window.isCongested();
+  }
+
+  /** Drops the queued votes of {@code shard}, which the caller must send again. */
+  void discardVotes(int shard) {
     Route route = new Route(Kind.VOTE, shard);
-    CongestionWindow window = windows.get(findConnection(route));
-    return queues.containsKey(route) || (window != null && window.isCongested());
+    Map<Object, Request> queue = queues.remove(route);
+    if (queue != null) {
+      queuedCount -= queue.size();
+      queuedRoutes.remove(route);
+    }
   }
 
   private @Nullable Connection findConnection(Route route) {

@@ -8,16 +8,22 @@ import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
+import io.verdict.protocol.message.GatewayMessage.ShardOverloaded;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WriteVote;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.PromiseLimits;
+import io.verdict.protocol.timing.TransactionTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.MessageDispatcher;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +43,7 @@ final class VoteSender implements ClusterView.Listener {
     final int shard;
     final @Nullable PartitionTransaction transaction;
     final WriteVote vote;
+    final VoteBacklog backlog;
     final long castTick = tickCount;
 
     /** The tick of the first transmission, or else {@link #castTick}. */
@@ -55,6 +62,7 @@ final class VoteSender implements ClusterView.Listener {
       this.shard = vote.transactionId().shard();
       this.transaction = transaction;
       this.vote = vote;
+      this.backlog = getBacklog(shard);
       this.isFirst = transaction != null && transaction.isOpen() && !transaction.hasVoted;
     }
 
@@ -95,6 +103,7 @@ final class VoteSender implements ClusterView.Listener {
   /** By shard, the latest tick in which a vote was sent whose transaction is decided. */
   private final Long2LongHashMap progressTickByShard = new Long2LongHashMap(-1);
 
+  private final Map<Integer, VoteBacklog> backlogsByShard = new TreeMap<>();
   private long tickCount;
 
   /** The calls of the votes that were cast before this tick have ended. */
@@ -137,7 +146,9 @@ final class VoteSender implements ClusterView.Listener {
 
   @Override
   public void onRouteChange(int groupId) {
-    if (!GroupIds.isPartition(groupId)) {
+    if (!GroupIds.isPartition(groupId) && groupId != GroupIds.METADATA) {
+      // A commit needs the votes of several brokers, so all must send in the order of casting.
+      sender.discardVotes(GroupIds.getShard(groupId));
       for (SentVote sent : sentVotes) {
         if (getShardGroupId(sent.vote) == groupId) {
           sendVote(sent);
@@ -159,6 +170,17 @@ final class VoteSender implements ClusterView.Listener {
     }
   }
 
+  private VoteBacklog getBacklog(int shard) {
+    return backlogsByShard.computeIfAbsent(shard, unused -> new VoteBacklog());
+  }
+
+  private void reportOverload(Connection producer, int shard) {
+    long pauseNanos = getBacklog(shard).getPauseNanos();
+    if (pauseNanos > 0 && producer.supportsVersion(Versions.V3)) {
+      producer.send(new ShardOverloaded(shard, (int) TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
+    }
+  }
+
   private void sendVote(SentVote sent) {
     sender.sendMessage(ShardSender.Kind.VOTE, sent.shard, sent);
   }
@@ -172,12 +194,20 @@ final class VoteSender implements ClusterView.Listener {
     for (SentVote sent : sentVotes) {
       if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
         sent.decisionTick = tickCount;
+        sent.backlog.countDecidedVote();
         if (sent.isFirst) {
           progressTickByShard.put(
               sent.shard, Math.max(progressTickByShard.get(sent.shard), sent.sendTick));
         }
+      } else if (sent.decisionTick == UNDECIDED
+          && (!sent.isSent || sent.sendTick >= progressTickByShard.get(sent.shard))) {
+        // A vote that the shard has passed waits for another partition instead.
+        sent.backlog.countPendingVote(tickCount - sent.castTick);
       }
     }
+    TransactionTiming timing = new TransactionTiming(context.cluster().getTiming());
+    backlogsByShard.forEach(
+        (shard, backlog) -> backlog.completeTick(timing, sender.isCongested(shard)));
     expiredTick =
         tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
     sentVotes.removeIf(
@@ -224,6 +254,7 @@ final class VoteSender implements ClusterView.Listener {
                 returnAddress,
                 peer.principal(),
                 peer.wireVersion()));
+        votes.reportOverload(producer, transactionId.shard());
       } else {
         producer.send(message);
       }
