@@ -1,9 +1,9 @@
-# A dead native producer keeps its offsets pending (open)
+# A dead native producer kept its offsets pending
 
-Found by comparing the guarantees with the client guide. A native producer that is silent for 2 s should have its transactions aborted. If one has written only consumer
-offsets, it stays open until `transaction.timeout.ms`, and the group's next consumer of those partitions waits. The limit of timeout + 15 s holds.
-
-The group coordinator appends native and stock offsets as the same kind of entry, so `TransactionMonitor` watches no producer for them. A fix needs a new kind of entry, since a
-later leader must know it too, and the producer's heartbeats to that broker. It was not attempted.
-
-Test, expected to fail: `TransactionalOffsetTest.abortsTheOffsetsOfASilentNativeProducer`.
+- **Found by:** comparing the guarantees with the client guide.
+- **Showed:** a transaction with only consumer offsets stayed open until `transaction.timeout.ms`, not for 2 s, and the group's next consumer waited.
+- **Cause:** native and stock offsets were the same kind of entry, so `TransactionMonitor` watched no producer for them.
+- **Fix:** from cluster version 3 they are `KEYED_NATIVE` writes, which snapshots also record. Clients already ping that partition's leader.
+  A flag in the leader's memory was rejected, because a failover would lose it.
+- **Cost:** a kind of entry and a snapshot field.
+- **Tests:** `TransactionalOffsetTest.abortsTheOffsetsOfASilentNativeProducer`; `keepsTheOffsetsOfANativeProducerWhoseCommitIsDelayed` guards against a wrong abort.

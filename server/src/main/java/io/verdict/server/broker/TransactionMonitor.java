@@ -66,6 +66,10 @@ final class TransactionMonitor {
     final PartitionLeader leader;
     final PartitionTransaction transaction;
     final boolean expectsPush;
+
+    /** In active time. */
+    long startNanos;
+
     long checkNanos;
     long inquiryNanos;
     long timeoutReplicationNanos;
@@ -118,6 +122,7 @@ final class TransactionMonitor {
     long nowNanos = loop.getMonotonicNanos();
     Watch watch = new Watch(leader, transaction, expectsPush);
     TransactionTiming timing = getTiming();
+    watch.startNanos = loop.getActiveNanos();
     watch.checkNanos = nowNanos + timing.getCheckIntervalNanos();
     watch.inquiryNanos = nowNanos + timing.getInquiryDelayNanos();
     // The first such entry lets a later leader defer the transaction.
@@ -255,7 +260,10 @@ final class TransactionMonitor {
       return AbortReason.TIMED_OUT;
     }
     ProducerEpoch producer = new ProducerEpoch(transaction.id.producerId(), transaction.id.epoch());
-    return transaction.isNative && producers.isProducerLost(producer, watch.leader.getStartNanos())
+    // A write of offsets records no connection, so its producer is unknown until its first ping.
+    long sinceNanos = transaction.isNative ? watch.leader.getStartNanos() : watch.startNanos;
+    return (transaction.isNative || transaction.hasNativeOffsets)
+            && producers.isProducerLost(producer, sinceNanos)
         ? AbortReason.PRODUCER_LOST
         : null;
   }

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -130,7 +129,6 @@ class TransactionalOffsetTest {
   }
 
   @Test
-  @ExpectedToFail("dead-producer-keeps-offsets-pending: an offsets partition watches no producer")
   void abortsTheOffsetsOfASilentNativeProducer() {
     fixture.commitOffset(5);
     VerdictProducer<String, String> producer = openNativeProducer();
