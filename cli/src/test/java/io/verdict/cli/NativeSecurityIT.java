@@ -145,6 +145,11 @@ class NativeSecurityIT {
   }
 
   @Test
+  void refusesAUserNameThatScramCannotTransmit() {
+    assertThatThrownBy(() -> secure.createUser("zoë")).hasMessageContaining("only ASCII");
+  }
+
+  @Test
   void verifiesTheHostNameByDefault() {
     Address unlisted = new Address("localhost", getControllerAddress().port());
     Map<String, Object> properties = secure.createCertificateProperties("admin");

@@ -14,7 +14,8 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTop
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DelayedDeleteRecordsTest {
   private static final String TOPIC = "purged";
@@ -57,12 +58,10 @@ class DelayedDeleteRecordsTest {
     assertThat(deleteAfterAbandonedRequest(ofSeconds(10))).isEqualTo(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "abandoned-deletion-limits-next: the request counts as a retry",
-      withExceptions = AssertionError.class)
-  void deletesAllRecordsDirectlyAfterAnAbandonedRequest() {
-    assertThat(deleteAfterAbandonedRequest(ofSeconds(1))).isEqualTo(2);
+  @ParameterizedTest
+  @ValueSource(ints = {50, 1_000})
+  void deletesAllRecordsDirectlyAfterAnAbandonedRequest(int intervalMillis) {
+    assertThat(deleteAfterAbandonedRequest(Duration.ofMillis(intervalMillis))).isEqualTo(2);
   }
 
   /** Returns the resulting log start offset. */

@@ -8,6 +8,7 @@ import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.Message;
@@ -35,6 +36,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -46,6 +49,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DeleteAclsRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.junit.jupiter.api.Test;
@@ -71,11 +75,80 @@ class DelayedRequestTest {
   }
 
   @Test
-  @ExpectedToFail("delayed-kafka-request: a late close is indistinguishable from a waiting client")
   void delayedDeletionWithALateCloseKeepsTheRecreatedTopic() {
     BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
     client.connections.delaysClose = true;
     checkDelayedDeletion(client);
+  }
+
+  @Test
+  void longIdleClientDeletesANewTopicWithItsSecondRequest() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    client.callNode(broker, new MetadataRequestData());
+    recreateTopic();
+
+    for (Errors expected : List.of(Errors.NOT_CONTROLLER, Errors.NONE)) {
+      scenario.runFor(Duration.ofSeconds(5));
+      assertThat(client.callNode(broker, KafkaRequests.createTopicDeletion(TOPIC)))
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void pipelinedDeletionKeepsTheRecreatedTopic() {
+    recreateTopic();
+    deliverPipelinedRequest(broker, KafkaRequests.createTopicDeletion(TOPIC), this::recreateTopic);
+
+    assertThat(cluster.getMetadata().getTopic(TOPIC)).isNotNull();
+  }
+
+  @Test
+  void pipelinedCommitKeepsALaterOffset() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    callGroup(client, KafkaRequests.createOffsetCommit(GROUP_ID, 1));
+    deliverPipelinedRequest(
+        findGroupCoordinator(),
+        KafkaRequests.createOffsetCommit(GROUP_ID, 2),
+        () -> callGroup(client, KafkaRequests.createOffsetCommit(GROUP_ID, 3)));
+
+    assertThat(fetchOffset(client)).isEqualTo(3);
+  }
+
+  /** After {@code laterWork}, one request arrives and is answered, and then the last one. */
+  private void deliverPipelinedRequest(SimulatedNode node, ApiMessage last, Runnable laterWork) {
+    var connection =
+        new KafkaClientConnection(
+            new KafkaProtocolClient(scenario.context, cluster, "pipelining", /* isJava= */ false),
+            node.config.listener());
+    scenario.runFor(Duration.ofSeconds(1));
+    laterWork.run();
+    scenario.runFor(DELAY);
+    connection.sendRequest(new MetadataRequestData(), response -> {});
+    connection.sendRequest(last, response -> {});
+    scenario.runFor(Duration.ofMillis(200));
+    connection.close();
+    scenario.runFor(DELAY);
+  }
+
+  @Test
+  void aclDeletionThroughALaggingBrokerFindsTheLatestAcl() {
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof MetadataUpdate && target.equals(broker.getHost())
+                ? Duration.ofMillis(400).toNanos()
+                : 0);
+    performOperations(
+        new CreateAcls(
+            List.of(new Acl("User:a", Operation.READ, ResourceType.TOPIC, TOPIC, false, false))));
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    var request =
+        new DeleteAclsRequestData()
+            .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(AclBindingFilter.ANY)));
+
+    if (client.callNode(broker, request) != Errors.NONE) {
+      assertThat(client.callNode(broker, request)).as("the retry").isEqualTo(Errors.NONE);
+    }
+    assertThat(cluster.getMetadata().getAccess().getAcls()).isEmpty();
   }
 
   private void checkDelayedDeletion(BlockingKafkaClient client) {
@@ -206,22 +279,39 @@ class DelayedRequestTest {
     "DELETE_GROUPS,false"
   })
   void delayedRequestKeepsALaterOffset(ApiKeys apiKey, boolean isJava) {
-    BlockingKafkaClient client = new BlockingKafkaClient(scenario, isJava);
+    checkDelayedGroupRequest(apiKey, new BlockingKafkaClient(scenario, isJava));
+  }
+
+  @Test
+  @ExpectedToFail("delayed-kafka-request: a late close is indistinguishable from a waiting client")
+  void delayedGroupDeletionWithALateCloseKeepsALaterOffset() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    client.connections.delaysClose = true;
+    checkDelayedGroupRequest(ApiKeys.DELETE_GROUPS, client);
+  }
+
+  private void checkDelayedGroupRequest(ApiKeys apiKey, BlockingKafkaClient client) {
     callGroup(client, KafkaRequests.createOffsetCommit(GROUP_ID, 1));
     client.delayNextRequest(apiKey, DELAY);
     client.callNode(
-        requireNonNull(
-            cluster.findLeader(OffsetsTopic.findPartition(cluster.getMetadata(), GROUP_ID))),
+        findGroupCoordinator(),
         apiKey == ApiKeys.OFFSET_COMMIT
             ? KafkaRequests.createOffsetCommit(GROUP_ID, 2)
             : new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP_ID)));
     callGroup(client, KafkaRequests.createOffsetCommit(GROUP_ID, 3));
     scenario.runFor(DELAY);
 
-    assertThat(
-            KafkaRequests.getCommittedOffset(
-                callGroup(client, KafkaRequests.createOffsetFetch(GROUP_ID))))
-        .isEqualTo(3);
+    assertThat(fetchOffset(client)).isEqualTo(3);
+  }
+
+  private SimulatedNode findGroupCoordinator() {
+    return requireNonNull(
+        cluster.findLeader(OffsetsTopic.findPartition(cluster.getMetadata(), GROUP_ID)));
+  }
+
+  private static long fetchOffset(BlockingKafkaClient client) {
+    return KafkaRequests.getCommittedOffset(
+        callGroup(client, KafkaRequests.createOffsetFetch(GROUP_ID)));
   }
 
   @Test

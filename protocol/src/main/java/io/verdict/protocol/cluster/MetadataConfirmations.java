@@ -17,6 +17,10 @@ final class MetadataConfirmations {
 
   private final Queue<Request> requests = new ArrayDeque<>();
   private @Nullable AnnouncedVersion announced;
+
+  /** Is kept until the image reaches it, since a lagging image may never reach the latest one. */
+  private @Nullable AnnouncedVersion oldestUnreached;
+
   private long lastImageVersion;
   private boolean isCaughtUp;
 
@@ -40,6 +44,7 @@ final class MetadataConfirmations {
   /** Must be called when an older image may replace the present one. */
   void discardAnnouncement() {
     announced = null;
+    oldestUnreached = null;
     isCaughtUp = false;
   }
 
@@ -47,11 +52,18 @@ final class MetadataConfirmations {
   void completeRequests(long imageVersion) {
     isCaughtUp &= imageVersion >= lastImageVersion;
     lastImageVersion = imageVersion;
-    if (announced == null || imageVersion < announced.version()) {
-      return;
+    AnnouncedVersion reached = null;
+    if (announced != null && imageVersion >= announced.version()) {
+      reached = announced;
+      oldestUnreached = null;
+    } else if (oldestUnreached == null || imageVersion >= oldestUnreached.version()) {
+      reached = oldestUnreached;
+      oldestUnreached = announced;
     }
-    isCaughtUp = true;
-    endRequests(announced.confirmationNanos(), /* isConfirmed= */ true);
+    if (reached != null) {
+      isCaughtUp = true;
+      endRequests(reached.confirmationNanos(), /* isConfirmed= */ true);
+    }
   }
 
   void failRequestsBefore(long timeNanos) {

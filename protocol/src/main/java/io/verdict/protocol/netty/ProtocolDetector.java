@@ -141,7 +141,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       throw new SaslException("The node's security.protocol is PLAINTEXT");
     }
     if (!authenticator.isReady(loop.loopIndex)) {
-      throw new SaslException("The node has not received the SCRAM users yet");
+      throw new SaslException(
+          "The node has not received the SCRAM users yet. Without a controller quorum, use a"
+              + " certificate");
     }
     if (scram == null) {
       scram = authenticator.startExchange(loop.loopIndex, token.mechanism());

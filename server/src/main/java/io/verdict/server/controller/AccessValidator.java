@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import com.google.common.base.CharMatcher;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.AccessMetadata;
 import io.verdict.protocol.metadata.AdminOperation.AccessOperation;
@@ -37,6 +38,11 @@ final class AccessValidator {
       return new MetadataDelta.RemoveAcls(delete.acls());
     } else if (operation instanceof SetUser set) {
       if (!access.getVerifiers().containsKey(set.verifier().user())) {
+        // Kafka's SCRAM parser rejects the login of any other name.
+        if (!CharMatcher.ascii().matchesAllOf(set.verifier().user().name())) {
+          throw new Rejection(
+              ErrorCode.INVALID_REQUEST, "A SCRAM user name may have only ASCII characters");
+        }
         AdminValidator.checkLimit(
             "SCRAM users", access.getVerifiers().size() + 1L, MAX_VERIFIER_COUNT);
       }

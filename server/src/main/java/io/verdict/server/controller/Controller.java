@@ -82,9 +82,7 @@ public final class Controller {
     impairments =
         new ImpairmentDetector(
             loop, state.getImage(), liveness, traffic, config, timing, this::onLivenessChange);
-    publisher =
-        new MetadataPublisher(
-            loop, state.getImage(), leaderships, context.authorizer().getPolicy());
+    publisher = new MetadataPublisher(loop, state.getImage(), leaderships, context.authorizer());
     leadershipListener = leaderships.createListener(loop);
     replica =
         host.openReplica(GroupIds.METADATA, initialVoters, MetadataStateMachine::new).ownReplica;

@@ -11,7 +11,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.server.runtime.MetadataFeed;
-import io.verdict.server.security.AccessPolicy;
+import io.verdict.server.security.Authorizer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +35,11 @@ final class MetadataPublisher {
   private boolean publishScheduled;
 
   MetadataPublisher(
-      EventLoop loop, MetadataImage image, LeadershipRegistry registry, AccessPolicy policy) {
+      EventLoop loop, MetadataImage image, LeadershipRegistry registry, Authorizer authorizer) {
     this.loop = loop;
     this.image = image;
     this.registry = registry;
-    feed = new MetadataFeed(image, policy);
+    feed = new MetadataFeed(image, authorizer);
     registry.setGainListener(() -> loop.execute(this::publishDue));
   }
 

@@ -76,7 +76,7 @@ public final class Gateway implements ClusterView.Listener {
   private Gateway(LoopContext context, ClusterClient cluster, int minRelayBrokerCount) {
     this.cluster = cluster;
     loop = context.loop();
-    feed = new MetadataFeed(cluster.getMetadata(), context.authorizer().getPolicy());
+    feed = new MetadataFeed(cluster.getMetadata(), context.authorizer());
     router = new RequestRouter(context, minRelayBrokerCount, this::onRouteChange);
   }
 

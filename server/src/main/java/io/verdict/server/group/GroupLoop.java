@@ -171,16 +171,19 @@ final class GroupLoop {
     // The coordinator's loop sets it.
     AtomicBoolean hasConflict = new AtomicBoolean();
     attempt.accept(
-        sendTime.getProvenOrder(Bound::monotonicNanos),
+        sendTime.getSettledOrder(Bound::monotonicNanos),
         new Reply<>(
             result -> {
-              if (hasConflict.get() && !isRetried) {
-                sendTime.handleConflict(
-                    Bound::monotonicNanos,
-                    order -> attempt.accept(order, reply),
-                    () -> reply.sendResult(result));
+              Runnable sendResult = () -> reply.sendResult(result);
+              if (!hasConflict.get()) {
+                sendResult.run();
+              } else if (isRetried || request.getConnection().isJavaClient()) {
+                sendTime.awaitClose(
+                    () -> attempt.accept(sendTime.getProvenOrder(Bound::monotonicNanos), reply),
+                    sendResult);
               } else {
-                reply.sendResult(result);
+                sendTime.handleConflict(
+                    Bound::monotonicNanos, order -> attempt.accept(order, reply), sendResult);
               }
             },
             error -> {

@@ -61,6 +61,11 @@ public record ClusterSurvey(
             - listOlderNodes().mapToInt(this::countServedPartitions).sum());
   }
 
+  /** Includes the partitions that the client may not describe. */
+  int countPartitions() {
+    return Math.max(cluster.partitionCount(), listPartitionIds().size());
+  }
+
   /** Returns how many of the metadata log and the shards no answering node leads with a quorum. */
   int countLeaderlessElectedGroups() {
     int ledCount =

@@ -149,7 +149,7 @@ public final class Diagnosis {
               Kind.PARTITIONS_OFFLINE,
               null,
               "%d of %d partitions have no leader with a quorum."
-                  .formatted(offlineCount, cluster.partitionCount())));
+                  .formatted(offlineCount, survey.countPartitions())));
     }
     int rackSharingCount =
         survey.listGroupStates().mapToInt(GroupStates::rackSharingCount).max().orElse(0);

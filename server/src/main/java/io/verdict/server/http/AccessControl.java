@@ -16,7 +16,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -148,10 +147,8 @@ final class AccessControl {
     }
     List<String> credentials = parseCredentials(header);
     String userName = credentials.get(0);
-    AtomicBoolean isCaughtUp = new AtomicBoolean();
     return node.queryFirstLoop(
             loop -> {
-              isCaughtUp.set(loop.context().cluster().isMetadataCaughtUp());
               if (!verifierSource.isReady(0)) {
                 throw HttpError.createUnavailable("The node has not received the users yet");
               }
@@ -160,10 +157,7 @@ final class AccessControl {
         .thenCompose(verifiers -> passwords.checkPassword(verifiers, credentials.get(1)))
         .thenApply(
             matches -> {
-              if (!matches && !isCaughtUp.get()) {
-                throw HttpError.createUnavailable(
-                    "The node has not received the current users yet");
-              } else if (!matches) {
+              if (!matches) {
                 FAILURES.logEvent(() -> "HTTP authentication failed for user '" + userName + "'");
                 throw createRejection("The user name or password is wrong");
               }

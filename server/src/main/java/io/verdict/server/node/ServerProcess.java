@@ -92,8 +92,7 @@ public final class ServerProcess {
               .thenAccept(
                   loops ->
                       authenticator.setMetadata(
-                          loops.stream().map(loop -> loop.context().cluster()).toList(),
-                          loops.get(0).context().loop()));
+                          loops.stream().map(loop -> loop.context().cluster()).toList()));
     }
     Worker reserveWorker = environment.workers().createWorker("reserve");
     Runnable renewReserve =

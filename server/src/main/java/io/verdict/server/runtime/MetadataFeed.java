@@ -5,7 +5,6 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
-import io.verdict.server.security.AccessPolicy;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.security.MetadataFilter;
 import java.util.HashMap;
@@ -42,9 +41,9 @@ public final class MetadataFeed {
   private long deltaBytes;
   private @Nullable MetadataUpdate snapshot;
 
-  public MetadataFeed(MetadataImage image, AccessPolicy policy) {
+  public MetadataFeed(MetadataImage image, Authorizer nodeAuthorizer) {
     this.image = image;
-    authorizer = new Authorizer(policy, image);
+    authorizer = new Authorizer(nodeAuthorizer.getPolicy(), image, nodeAuthorizer::isReady);
   }
 
   /** Sends {@code connection} everything after {@code version}, from now on. */
@@ -92,6 +91,9 @@ public final class MetadataFeed {
     while (subscriber.version < image.getVersion() && connection.isWritable()) {
       Peer peer = connection.getPeer();
       boolean restricted = peer.node() == null && !authorizer.isUnrestricted(peer.principal());
+      if (restricted && !authorizer.isReady()) {
+        return; // The ACLs that would select its topics may have been revoked.
+      }
       boolean needsSnapshot =
           subscriber.needsSnapshot
               || subscriber.version == 0

@@ -106,11 +106,11 @@ public final class Authorizer {
 
   /**
    * Returns NONE if the operation is allowed, and otherwise {@link #denyRequest}. ACLs that may be
-   * outdated apply only to the cluster resource, which a recovery needs while there is no quorum.
+   * outdated allow nothing, so only a super user can then recover a lost quorum.
    */
   public ErrorCode authorizeRequest(
       String principal, Operation operation, ResourceType type, String resourceName) {
-    boolean isDecidable = isReady() || type == ResourceType.CLUSTER || isUnrestricted(principal);
+    boolean isDecidable = isReady() || isUnrestricted(principal);
     return isDecidable && isAllowed(principal, operation, type, resourceName)
         ? ErrorCode.NONE
         : denyRequest(principal, operation, type, resourceName);

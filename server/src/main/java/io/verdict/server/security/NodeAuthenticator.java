@@ -1,7 +1,6 @@
 package io.verdict.server.security;
 
 import io.verdict.protocol.cluster.ClusterView;
-import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.security.Acl;
 import io.verdict.protocol.security.Authenticator;
 import io.verdict.protocol.security.ScramExchange;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
 import javax.security.sasl.SaslException;
@@ -21,14 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticates nodes by certificate, and clients by certificate or SCRAM. */
 public final class NodeAuthenticator implements Authenticator {
-  private static final int ELECTION_WAIT_SECONDS = 10;
-
   private final TlsContext tls;
   private final SslPrincipalMapper principalMapper;
   private final Set<String> nodePrincipals;
   private final boolean scramEnabled;
   private volatile List<ClusterView> viewsByLoop = List.of();
-  private volatile boolean acceptsOutdatedUsers;
 
   public NodeAuthenticator(
       TlsContext tls,
@@ -42,21 +37,8 @@ public final class NodeAuthenticator implements Authenticator {
   }
 
   /** Supplies the verifiers once the node serves. Each element is read only on its own loop. */
-  public void setMetadata(List<ClusterView> viewsByLoop, EventLoop firstLoop) {
+  public void setMetadata(List<ClusterView> viewsByLoop) {
     this.viewsByLoop = viewsByLoop;
-    firstLoop.execute(() -> awaitElection(firstLoop, ELECTION_WAIT_SECONDS));
-  }
-
-  /**
-   * A recovery needs logins without a quorum. Only the time with a controller's metadata counts.
-   */
-  private void awaitElection(EventLoop firstLoop, int remainingSeconds) {
-    ClusterView view = viewsByLoop.get(0);
-    acceptsOutdatedUsers = remainingSeconds == 0;
-    if (!acceptsOutdatedUsers && !view.isMetadataCaughtUp()) {
-      int nextSeconds = remainingSeconds - (view.getMetadata().getVersion() > 0 ? 1 : 0);
-      firstLoop.schedule(TimeUnit.SECONDS.toNanos(1), () -> awaitElection(firstLoop, nextSeconds));
-    }
   }
 
   @Override
@@ -85,7 +67,7 @@ public final class NodeAuthenticator implements Authenticator {
   public boolean isReady(int loopIndex) {
     return !viewsByLoop.isEmpty()
         && viewsByLoop.get(loopIndex).getMetadata().getVersion() > 0
-        && (acceptsOutdatedUsers || viewsByLoop.get(loopIndex).isMetadataCaughtUp());
+        && viewsByLoop.get(loopIndex).isMetadataCaughtUp();
   }
 
   @Override

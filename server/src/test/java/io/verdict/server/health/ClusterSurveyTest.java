@@ -35,6 +35,13 @@ class ClusterSurveyTest {
   }
 
   @Test
+  void totalIncludesPartitionsThatTheClientMayNotDescribe() {
+    assertThat(new Diagnosis(createSurvey(0, createNode(1), createNode(11, 256))).getProblems())
+        .extracting(Problem::message)
+        .contains("1 of 2 partitions have no leader with a quorum.");
+  }
+
+  @Test
   void countsTheGroupsOfOlderNodes() {
     assertThat(createSurvey(0, createOlderController(1)).countLeaderlessElectedGroups()).isOne();
     assertThat(createSurvey(0, createOlderController(2)).countLeaderlessElectedGroups()).isZero();

@@ -19,7 +19,6 @@ import io.verdict.protocol.security.ScramVerifier;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorizerTest {
   private static final String USER = "User:checkout";
@@ -39,7 +38,7 @@ class AuthorizerTest {
   }
 
   @Test
-  void outdatedAclsApplyOnlyToTheCluster() {
+  void outdatedTopicAclAllowsNothing() {
     addAcls(
         new Acl(USER, READ, TOPIC, "orders", false, false),
         new Acl(USER, ALL, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME, false, false));
@@ -50,12 +49,12 @@ class AuthorizerTest {
     assertThat(outdated.authorizeRequest(USER, READ, TOPIC, "audit"))
         .isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(
-            outdated.authorizeRequest(USER, READ, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME))
+            outdated.authorizeRequest(
+                "User:admin", READ, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME))
         .isEqualTo(ErrorCode.NONE);
   }
 
   @Test
-  @ExpectedToFail("restart-restores-revoked-access: a recovery needs the checkpoint's ACLs")
   void outdatedClusterAclAllowsNothing() {
     addAcls(new Acl(USER, ALL, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME, false, false));
     Authorizer outdated = new Authorizer(authorizer.getPolicy(), image, () -> false);

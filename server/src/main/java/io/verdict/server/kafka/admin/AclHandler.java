@@ -9,6 +9,7 @@ import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,9 @@ import org.apache.kafka.common.resource.ResourcePattern;
 final class AclHandler {
   /** Each ACL is one admin request, of which a loop forwards a bounded number at a time. */
   private static final int MAX_ACLS_PER_REQUEST = 500;
+
+  /** An attempt takes up to 2.4 s, so they end before a client's default request timeout. */
+  private static final int MAX_CONFIRMATION_ATTEMPTS = 8;
 
   private static final String ANY_HOST = "*";
 
@@ -98,6 +102,33 @@ final class AclHandler {
     checkCount(data.filters().size());
     List<AclBindingFilter> filters =
         new DeleteAclsRequest.Builder(data).build(request.getVersion()).filters();
+    deleteAfterConfirmation(request, filters, MAX_CONFIRMATION_ATTEMPTS);
+  }
+
+  /** The filters are matched on this broker, whose metadata must have every acknowledged ACL. */
+  private void deleteAfterConfirmation(
+      KafkaRequest request, List<AclBindingFilter> filters, int remainingAttempts) {
+    loop.getContext()
+        .cluster()
+        .confirmMetadata(
+            isConfirmed -> {
+              if (isConfirmed) {
+                deleteMatchingAcls(request, filters);
+              } else if (remainingAttempts > 1) {
+                deleteAfterConfirmation(request, filters, remainingAttempts - 1);
+              } else {
+                DeleteAclsFilterResult timeout =
+                    new DeleteAclsFilterResult()
+                        .setErrorCode(Errors.REQUEST_TIMED_OUT.code())
+                        .setErrorMessage("The metadata leader did not confirm this broker's ACLs");
+                request.sendResponse(
+                    new DeleteAclsResponseData()
+                        .setFilterResults(Collections.nCopies(filters.size(), timeout)));
+              }
+            });
+  }
+
+  private void deleteMatchingAcls(KafkaRequest request, List<AclBindingFilter> filters) {
     DeleteAclsResponseData response = new DeleteAclsResponseData();
     AdminForwarder forwarder = new AdminForwarder(request);
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));

@@ -10,6 +10,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.SendTimeBounds;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,11 @@ final class AdminForwarder {
       return;
     }
     if (parts.isEmpty()) {
-      RequestOrder order = connection.getSendTime().getProvenOrder(Bound::metadataVersion);
+      // The Java admin client never pipelines.
+      RequestOrder order =
+          connection.isJavaClient()
+              ? connection.getSendTime().getProvenOrder(Bound::metadataVersion)
+              : connection.getSendTime().getSettledOrder(Bound::metadataVersion);
       loop.runBeforeFlush(() -> performParts(order, this::handleConflict));
     }
     parts.add(part);
@@ -105,12 +110,14 @@ final class AdminForwarder {
   }
 
   private void handleConflict() {
-    connection
-        .getSendTime()
-        .handleConflict(
-            Bound::metadataVersion,
-            order -> performParts(order, this::refuseParts),
-            this::refuseParts);
+    if (connection.isJavaClient()) {
+      refuseParts();
+      return;
+    }
+    SendTimeBounds sendTime = connection.getSendTime();
+    sendTime.awaitClose(
+        () -> performParts(sendTime.getUndelayedOrder(Bound::metadataVersion), this::refuseParts),
+        this::refuseParts);
   }
 
   private void refuseParts() {

@@ -28,8 +28,8 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /** Advances the log start offsets of partitions, on a majority of their replicas. */
 final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData> {
-  /** Exceeds the Java client's default {@code retry.backoff.max.ms} of 1 s. */
-  private static final long INITIAL_RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** Exceeds the Java client's default {@code retry.backoff.ms} of 100 ms. */
+  private static final long INITIAL_RETRY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final KafkaLoop loop;
 
@@ -39,7 +39,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
     }
   }
 
-  /** A high watermark. Only a request within {@code retryWindowNanos} counts as the retry. */
+  /** A high watermark. A request within {@code retryWindowNanos} of it counts as undelayed. */
   private record Observation(long offset, long timeNanos, long retryWindowNanos) {}
 
   /** What a connection's requests for offset -1 have found, until they are repeated. */
@@ -99,7 +99,8 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
 
   /**
    * A delayed request must not delete later records. So the high watermark is read first, and is
-   * used once the client has shown that it still waits.
+   * used once the client has shown that it still waits. A retry is identical to a new request, so
+   * an earlier attempt's high watermark is never used in place of the current one.
    */
   private void deleteAllRecords(
       KafkaConnection connection, int groupId, Consumer<Result> callback) {
@@ -107,12 +108,10 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
         connection.getAttachment(ObservedHighWatermarks.class, ObservedHighWatermarks::new)
             .offsetsByGroupId;
     Observation previous = observedOffsets.remove(groupId);
-    if (previous != null
-        && loop.getEventLoop().getMonotonicNanos() - previous.timeNanos()
-            <= previous.retryWindowNanos()) {
-      callLeader(groupId, previous.offset(), callback);
-      return;
-    }
+    boolean isUndelayed =
+        previous != null
+            && loop.getEventLoop().getMonotonicNanos() - previous.timeNanos()
+                <= previous.retryWindowNanos();
     // The window grows, so that a client with any backoff succeeds.
     long retryWindowNanos =
         previous == null ? INITIAL_RETRY_WINDOW_NANOS : 2 * previous.retryWindowNanos();
@@ -124,20 +123,23 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
             callback.accept(result);
             return;
           }
-          connection
-              .getSendTime()
-              .handleConflict(
-                  SendTimeBounds.Bound::monotonicNanos,
-                  order -> callLeader(groupId, result.offset(), callback),
-                  () -> {
-                    observedOffsets.put(
-                        groupId,
-                        new Observation(
-                            result.offset(),
-                            loop.getEventLoop().getMonotonicNanos(),
-                            retryWindowNanos));
-                    callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
-                  });
+          Runnable delete = () -> callLeader(groupId, result.offset(), callback);
+          Runnable refuse =
+              () -> {
+                long nowNanos = loop.getEventLoop().getMonotonicNanos();
+                observedOffsets.put(
+                    groupId, new Observation(result.offset(), nowNanos, retryWindowNanos));
+                callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+              };
+          SendTimeBounds sendTime = connection.getSendTime();
+          if (previous != null && previous.offset() == result.offset()) {
+            delete.run();
+          } else if (isUndelayed) {
+            sendTime.awaitClose(delete, refuse);
+          } else {
+            sendTime.handleConflict(
+                SendTimeBounds.Bound::monotonicNanos, order -> delete.run(), refuse);
+          }
         });
   }
 

@@ -6,8 +6,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * Bounds when one connection's current requests were sent, which Kafka's protocol does not tell. A
- * client sends a request after the previous response, so that is the proven bound. Both bounds
- * advance only while the connection is idle, which keeps them valid for pipelined requests.
+ * client sends a request after the previous response, so that is the proven bound. It advances only
+ * while the connection is idle. A pipelined request can still arrive after its predecessor's
+ * response, so a request that may be pipelined is first checked against the settled bound.
  */
 public final class SendTimeBounds {
   /** A moment on the broker, by its monotonic clock and by its metadata. */
@@ -18,15 +19,21 @@ public final class SendTimeBounds {
   private final KafkaLoop loop;
   private final KafkaConnection connection;
   private final long sessionId;
+  private final long acceptNanos;
   private final Runnable recordResponseTask = this::recordResponseIfIdle;
   private Bound provenBound;
   private Bound arrivalBound;
+
+  /** The first response, or the latest proven bound that {@link #awaitClose} has confirmed. */
+  private Bound settledBound = UNKNOWN;
+
   private long sequence;
 
   SendTimeBounds(KafkaLoop loop, KafkaConnection connection) {
     this.loop = loop;
     this.connection = connection;
     sessionId = loop.getEventLoop().getRandom().nextLong();
+    acceptNanos = loop.getEventLoop().getMonotonicNanos();
     // A proxy may open this connection long after its client has sent the first request.
     provenBound = UNKNOWN;
     arrivalBound = loop.pauses.hasResumedRecently() ? UNKNOWN : captureBound();
@@ -34,7 +41,23 @@ public final class SendTimeBounds {
 
   /** Returns the order of the running request on the receiver's {@code clock}. */
   public RequestOrder getProvenOrder(ToLongFunction<Bound> clock) {
-    return new RequestOrder(clock.applyAsLong(provenBound), sessionId, sequence);
+    return createOrder(clock, provenBound);
+  }
+
+  /** As {@link #getProvenOrder}, but also valid for a pipelined request. */
+  public RequestOrder getSettledOrder(ToLongFunction<Bound> clock) {
+    return createOrder(clock, settledBound);
+  }
+
+  /**
+   * Returns the order by arrival if the request followed the previous response too closely to have
+   * timed out in transit, and otherwise the proven order.
+   */
+  public RequestOrder getUndelayedOrder(ToLongFunction<Bound> clock) {
+    long earliestSendNanos = Math.max(acceptNanos, provenBound.monotonicNanos());
+    Bound latestBound = getLatestBound();
+    boolean mayBeDelayed = latestBound.monotonicNanos() > earliestSendNanos + getCloseWaitNanos();
+    return createOrder(clock, mayBeDelayed ? provenBound : latestBound);
   }
 
   /** Returns how many requests the connection has started, including the running one. */
@@ -61,15 +84,20 @@ public final class SendTimeBounds {
       refuse.run();
       return;
     }
+    awaitClose(() -> retry.accept(createOrder(clock, getLatestBound())), refuse);
+  }
+
+  /** Waits for the close that follows an abandoned request, and then runs one of the callbacks. */
+  public void awaitClose(Runnable onOpen, Runnable onClosed) {
     loop.getEventLoop()
         .schedule(
-            loop.getContext().cluster().getTiming().getDurableResponseNanos(),
+            getCloseWaitNanos(),
             () -> {
               if (connection.isClosed()) {
-                refuse.run();
+                onClosed.run();
               } else {
-                retry.accept(
-                    new RequestOrder(clock.applyAsLong(arrivalBound), sessionId, sequence));
+                settledBound = provenBound;
+                onOpen.run();
               }
             });
   }
@@ -93,7 +121,26 @@ public final class SendTimeBounds {
   private void recordResponseIfIdle() {
     if (connection.isIdle()) {
       provenBound = captureBound();
+      // Clients pipeline nothing behind ApiVersions.
+      if (sequence == 1) {
+        settledBound = provenBound;
+      }
     }
+  }
+
+  /** After a pause of the broker, the arrival bound is that of an earlier request. */
+  private Bound getLatestBound() {
+    return arrivalBound.monotonicNanos() > provenBound.monotonicNanos()
+        ? arrivalBound
+        : provenBound;
+  }
+
+  private RequestOrder createOrder(ToLongFunction<Bound> clock, Bound bound) {
+    return new RequestOrder(clock.applyAsLong(bound), sessionId, sequence);
+  }
+
+  private long getCloseWaitNanos() {
+    return loop.getContext().cluster().getTiming().getDurableResponseNanos();
   }
 
   private Bound captureBound() {
