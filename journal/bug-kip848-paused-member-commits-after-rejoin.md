@@ -16,13 +16,13 @@ must advance an offset that it has since fetched as the owner, and is otherwise 
 **Rejected.** Refusing until a fetch blocks applications that seek. Refusing every offset that does not advance
 breaks rewinds, and misses a stale batch that is longer than the successor's.
 
-**Cost.** A fenced member that does not fetch offsets under its member id has one transaction aborted. So has one
-whose coordinator changes between that fetch and its commit. The assignment record has tagged field 10000 while the
-check is due; earlier releases ignore it.
+**Across coordinators.** At first the fencing was stored only at the rejoin, so a coordinator change before it ended the check.
+The refusal is now sent only after the session checkpoint has the member, where it stays for 10 minutes or until it rejoins.
 
-**Not covered.** An application that reads `groupMetadata()` late is unprotected if the coordinator changes between
-the refused heartbeat and the rejoin, or if it commits the refused input again without rewinding.
+**Cost.** A fenced member that does not fetch offsets under its member id has one transaction aborted. Its refused heartbeat
+and its rejoin each wait up to 100 ms. Earlier releases ignore the checkpoint's new keys and the assignment record's tagged field 10000.
 
-**Test.** `PartitionOwnershipTest.refusesOneTransactionOfFencedMemberWithoutFetch` and
-`refusesFencedMemberThatCommitsFetchedPosition`.
-`refusesFencedMemberThatRejoinsAtNextCoordinator` is expected to fail.
+**Not covered.** An application that commits the refused input again without rewinding.
+
+**Test.** `PartitionOwnershipTest.refusesOneTransactionOfFencedMemberWithoutFetch`,
+`refusesFencedMemberThatCommitsFetchedPosition` and `refusesFencedMemberThatRejoinsAtNextCoordinator`.

@@ -11,10 +11,9 @@ Only the first was refused: 11 outputs for 6 orders.
 because resubscribing rewinds every partition. Refusing until a fetch was rejected: it blocks applications that seek.
 
 **Cost.** A fenced member that neither resubscribes nor fetches offsets under its member id has up to one transaction
-aborted per partition. No format changed.
+aborted per partition. The checked partitions and fetched offsets are stored in the assignment record at the next heartbeat,
+so that the checks continue at the next coordinator. Above 2,000 of them, that coordinator checks every partition again.
 
-**Not covered.** The checked partitions are not stored, so a coordinator change after the member's first admitted
-transaction ends the checks. An application that continues a partition after its abort, without rewinding, is not refused.
+**Not covered.** An application that continues a partition after its abort, without rewinding, is not refused.
 
-**Test.** `PartitionOwnershipTest.refusesOneTransactionOfFencedMemberPerPartition`.
-`refusesStalePartitionAtNextCoordinator` is expected to fail.
+**Test.** `PartitionOwnershipTest.refusesOneTransactionOfFencedMemberPerPartition` and `refusesStalePartitionAtNextCoordinator`.

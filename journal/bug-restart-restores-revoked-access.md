@@ -3,5 +3,6 @@
 - **Found by:** an independent tester.
 - **Showed:** a Kafka client logged in with it, added an ACL for itself, and stayed connected.
 - **Cause:** that of [the restarted cluster that denied topics](bug-restarted-node-denies-topics.md), which has the fix and its limits.
-- **Open:** without a quorum, a restarted node applies its checkpoint's cluster ACLs, and after 10 s its passwords. `verdict recover` needs both, and the revocation may exist only on the missing majority. `AuthorizerTest.outdatedClusterAclAllowsNothing` is expected to fail.
-- **Test:** `StaleMetadataTest.kafkaClientIsDisconnectedUntilTheMetadataIsCurrent`, `ScramAccountTest.currentMetadataRevokesALoginWithAnOutdatedPassword`.
+- **Second fix:** the first still applied the checkpoint's cluster ACLs, and after 10 s its passwords, for the sake of `verdict recover`. The revocation may exist only on the missing majority, so now neither applies, and a restricted client gets no metadata. Super users and certificates come from the configuration.
+- **Cost:** a node that restarted without a quorum can be diagnosed and recovered only with a certificate. A node's own always qualifies.
+- **Test:** `AuthorizerTest.outdatedClusterAclAllowsNothing`, `RevokedAccessIT`, `StaleMetadataTest.kafkaClientIsDisconnectedUntilTheMetadataIsCurrent`.

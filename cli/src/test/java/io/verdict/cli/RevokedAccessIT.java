@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.verdict.cli.RawNativeClient.Closure;
 import io.verdict.client.VerdictAdmin;
 import java.nio.file.Path;
@@ -26,11 +27,18 @@ class RevokedAccessIT {
         node.killProcess();
         node.waitForExit();
       }
+      for (int nodeId : new int[] {2, 3}) {
+        LocalNode lost = secure.cluster().processes().getNode(nodeId);
+        MoreFiles.deleteRecursively(lost.getDataDirectory());
+        lost.startProcess();
+      }
       LocalNode controller = secure.cluster().processes().getNode(1);
       controller.startProcess();
       controller.waitUntilListening();
 
-      assertThat(countPartitions(secure, "admin")).isOne();
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> countPartitions(secure, "admin") == 1);
       assertThat(countPartitions(secure, "reader")).isZero();
       Awaitility.await()
           .during(Duration.ofSeconds(11))
