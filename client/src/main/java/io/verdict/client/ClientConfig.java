@@ -82,7 +82,7 @@ final class ClientConfig {
 
   /** Throws {@link IllegalArgumentException} for an unknown, repeated or invalid property. */
   ClientConfig(Map<?, ?> source) {
-    for (Map.Entry<?, ?> entry : source.entrySet()) {
+    for (Map.Entry<?, ?> entry : InheritedProperties.includeDefaults(source).entrySet()) {
       String name = String.valueOf(entry.getKey()).strip().toLowerCase(Locale.ROOT);
       boolean isForSerializer = SerializerProperties.isSerializerProperty(name);
       if (!DEFINITION.names().contains(name)

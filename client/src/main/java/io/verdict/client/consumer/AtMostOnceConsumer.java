@@ -71,6 +71,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
   private ConsumerRecords<K, V> records = ConsumerRecords.empty();
 
   private @Nullable RecordDeserializationException deserializationFailure;
+  private @Nullable Error pollError;
 
   /** The part of {@link #records} to handle, or null until that is known. */
   private @Nullable Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted;
@@ -135,7 +136,13 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
               VerdictProducer.open(
                   connection, new ByteArraySerializer(), new ByteArraySerializer()));
       return new AtMostOnceConsumer<>(
-          addResource(opened, new KafkaConsumer<K, V>(consumerProperties)),
+          addResource(
+              opened,
+              new KafkaConsumer<K, V>(
+                  consumerProperties,
+                  UncheckedDeserializer.createDeserializer(consumerProperties, /* isKey= */ true),
+                  UncheckedDeserializer.createDeserializer(
+                      consumerProperties, /* isKey= */ false))),
           addResource(
               opened,
               new KafkaConsumer<>(
@@ -223,9 +230,16 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
   /** A record that cannot be deserialized is returned alone, without its key and value. */
   private ConsumerRecords<K, V> pollRecords(Duration timeout) {
+    if (pollError != null) {
+      throw new IllegalStateException(
+          "A poll may have lost records; open a new consumer", pollError);
+    }
     try {
       deserializationFailure = null;
       return consumer.poll(timeout);
+    } catch (Error error) {
+      pollError = error;
+      throw error;
     } catch (RecordDeserializationException failure) {
       if (deserializationRetries.shouldRetry(failure)) {
         throw failure;

@@ -53,7 +53,7 @@ final class DeserializationRetries {
     if (causes.stream().anyMatch(RetriableException.class::isInstance)) {
       return true;
     }
-    if (causes.stream().noneMatch(DeserializationRetries::isNetworkError)) {
+    if (causes.stream().noneMatch(cause -> cause instanceof Error || isNetworkError(cause))) {
       return false;
     }
     long nowNanos = monotonicClock.getAsLong();

@@ -1,5 +1,6 @@
 package io.verdict.client.kafka;
 
+import io.verdict.client.InheritedProperties;
 import io.verdict.client.VerdictProducer;
 import java.util.HashMap;
 import java.util.List;
@@ -42,12 +43,13 @@ public final class KafkaProperties {
 
   /** Copies a map or a {@link java.util.Properties}. */
   public KafkaProperties(Map<?, ?> source) {
-    source.forEach(
-        (name, value) -> {
-          if (value != null) {
-            properties.put(String.valueOf(name), value);
-          }
-        });
+    InheritedProperties.includeDefaults(source)
+        .forEach(
+            (name, value) -> {
+              if (value != null) {
+                properties.put(String.valueOf(name), value);
+              }
+            });
   }
 
   /** Returns a modifiable copy of all properties. */

@@ -2,6 +2,7 @@ package io.verdict.spring;
 
 import io.verdict.client.kafka.CommitInDoubtException;
 import io.verdict.client.kafka.VerdictKafkaProducer;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -14,13 +15,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps Spring from treating a commit in doubt as a rollback, and from skipping input. */
 final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
+  private static final int QUORUM_TIMEOUT_MILLIS = 1_000;
+
   private volatile boolean hasConsumerOffsets;
 
   SpringProducer(
       Map<String, Object> properties,
       @Nullable Serializer<K> keySerializer,
       @Nullable Serializer<V> valueSerializer) {
-    super(properties, keySerializer, valueSerializer);
+    super(addQuorumTimeout(properties), keySerializer, valueSerializer);
+  }
+
+  /** Spring opens a producer as part of beginning a transaction, which must be refused quickly. */
+  private static Map<String, Object> addQuorumTimeout(Map<String, Object> properties) {
+    Map<String, Object> result = new HashMap<>(properties);
+    result.putIfAbsent("quorum.timeout.ms", QUORUM_TIMEOUT_MILLIS);
+    return result;
   }
 
   @Override

@@ -1,0 +1,47 @@
+package io.verdict.client.consumer;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.Deserializer;
+
+/**
+ * Wraps a deserializer's checked exceptions, which Kotlin and Scala throw, and its errors. After
+ * one of those, Kafka's consumer would skip the failing record and the others of its poll.
+ */
+record UncheckedDeserializer<T>(Deserializer<T> delegate) implements Deserializer<T> {
+  @SuppressWarnings("unchecked") // As in Kafka, the caller vouches for the class's type argument.
+  static <T> Deserializer<T> createDeserializer(Map<String, Object> properties, boolean isKey) {
+    AbstractConfig config = new AbstractConfig(ConsumerConfig.configDef(), properties, false);
+    Deserializer<T> delegate =
+        config.getConfiguredInstance(
+            isKey ? "key.deserializer" : "value.deserializer", Deserializer.class);
+    delegate.configure(config.originals(), isKey);
+    return new UncheckedDeserializer<>(delegate);
+  }
+
+  @Override
+  public T deserialize(String topic, byte[] data) {
+    return delegate.deserialize(topic, data);
+  }
+
+  /** This is the overload that Kafka's consumer calls. */
+  @Override
+  public T deserialize(String topic, Headers headers, ByteBuffer data) {
+    try {
+      return delegate.deserialize(topic, headers, data);
+    } catch (Exception | Error failure) {
+      throw failure instanceof RuntimeException unchecked
+          ? unchecked
+          : new SerializationException(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+}

@@ -1,0 +1,32 @@
+package io.verdict.spring;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Map;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+
+class SpringProducerTest {
+  @Test
+  void opensWithAQuorumTimeout() throws IOException {
+    try (Socket refusingPort = new Socket()) {
+      refusingPort.bind(new InetSocketAddress("127.0.0.1", 0));
+      Map<String, Object> properties =
+          Map.of(
+              "bootstrap.servers",
+              "127.0.0.1:" + refusingPort.getLocalPort(),
+              "transactional.id",
+              "checkout-0");
+      try (var producer =
+          new SpringProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+        assertThatThrownBy(producer::initTransactions)
+            .isInstanceOf(TimeoutException.class)
+            .hasMessageContaining("quorum.timeout.ms=1000");
+      }
+    }
+  }
+}
