@@ -27,7 +27,8 @@ def copy_until_abort(consumer, producer, output_topic):
         producer.begin_transaction()
         try:
             for message in messages:
-                producer.produce(output_topic, key=message.key(), value=message.value().upper())
+                value = None if message.value() is None else message.value().upper()
+                producer.produce(output_topic, key=message.key(), value=value)
             next_offsets = {message.partition(): message.offset() + 1 for message in messages}
             offsets = [TopicPartition(messages[0].topic(), *entry) for entry in next_offsets.items()]
             call_with_retries(producer.send_offsets_to_transaction, offsets, group_metadata)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -26,7 +27,8 @@ class DeserializationRetriesTest {
   @ParameterizedTest
   @CsvSource({"400, false", "404, false", "429, true", "503, true"})
   void retriesOnlyATemporaryHttpStatus(int status, boolean expectedRetry) throws IOException {
-    HttpServer registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer registry =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     registry.createContext(
         "/",
         exchange -> {

@@ -3,6 +3,7 @@ package io.verdict.spring;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Map;
@@ -14,7 +15,7 @@ class SpringProducerTest {
   @Test
   void opensWithAQuorumTimeout() throws IOException {
     try (Socket refusingPort = new Socket()) {
-      refusingPort.bind(new InetSocketAddress("127.0.0.1", 0));
+      refusingPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       Map<String, Object> properties =
           Map.of(
               "bootstrap.servers",
