@@ -56,6 +56,7 @@ class MessageGuardTest {
             "RecoveryReport",
             "RelayAdvice",
             "ReplicaList",
+            "ShardOverloaded",
             "Trace",
             "TransactionOwner",
             "TransactionStatus",
