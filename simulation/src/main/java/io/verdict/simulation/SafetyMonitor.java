@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Checks, while the run goes on, what clients might notice only later or never. */
 final class SafetyMonitor {
@@ -28,6 +30,7 @@ final class SafetyMonitor {
   private final SimulatedCluster cluster;
   private final Map<TransactionId, Boolean> outcomes = new HashMap<>();
   private final Map<Integer, GroupHistory> groups = new TreeMap<>();
+  private final Set<Integer> excludedNodeIds = new TreeSet<>();
 
   /** What any replica of one group has been seen to do. */
   private static final class GroupHistory {
@@ -75,6 +78,11 @@ final class SafetyMonitor {
     groups.clear();
   }
 
+  /** Stops inspecting the replicas of a node that keeps running through a restore. */
+  void excludeNode(SimulatedNode node) {
+    excludedNodeIds.add(node.getNodeId());
+  }
+
   private void checkOutcome(TransactionId transactionId, boolean committed) {
     Boolean previous = outcomes.putIfAbsent(transactionId, committed);
     if (previous != null && previous != committed) {
@@ -87,6 +95,9 @@ final class SafetyMonitor {
     for (int groupId : cluster.getGroupIds()) {
       GroupHistory group = groups.computeIfAbsent(groupId, unused -> new GroupHistory());
       for (SimulatedNode node : cluster.nodes) {
+        if (excludedNodeIds.contains(node.getNodeId())) {
+          continue;
+        }
         Replica replica = node.findReplica(groupId);
         if (replica == null || replica.getLastIndex() == 0) {
           checkDeletion(group, node, groupId);

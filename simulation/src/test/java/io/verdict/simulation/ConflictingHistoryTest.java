@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.NodeMessage;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.testkit.simulator.SimulatedProcess;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +173,123 @@ class ConflictingHistoryTest {
 
     assertThat(replacedNodes)
         .noneMatch(node -> node.isServing() && replacedIds.contains(node.getDirectoryId()));
+  }
+
+  @Test
+  void runningBrokersThatMissedTheRestoreHalt() {
+    List<SimulatedNode> lateNodes = cluster.brokers.subList(2, 4);
+    List<SimulatedNode> restoredNodes = cluster.nodes.subList(0, 5);
+    lateNodes.forEach(this::pauseLateNode);
+    backup.replaceDisks(restoredNodes);
+    startNodes(restoredNodes);
+
+    lateNodes.forEach(node -> node.getProcess().resume());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(lateNodes).noneMatch(SimulatedNode::isAlive);
+    assertThat(restoredNodes).allMatch(SimulatedNode::isServing);
+  }
+
+  @Test
+  void runningControllerThatMissedTheRestorePublishesNothing() {
+    SimulatedNode lateNode = cluster.controllers.get(2);
+    SimulatedNode emptyNode = cluster.brokers.get(3);
+    // Each registration raises the metadata version.
+    for (int round = 0; round < 10; round++) {
+      cluster.brokers.forEach(SimulatedNode::killProcess);
+      startNodes(cluster.brokers);
+    }
+    pauseLateNode(lateNode);
+    backup.replaceDisks(listOtherNodes(lateNode));
+    emptyNode.eraseDisk();
+    startNodes(listOtherNodes(lateNode));
+    // The subscriptions arrive before the other controllers' refusals.
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            target.equals(lateNode.getHost()) && !source.equals(emptyNode.getHost())
+                ? Duration.ofMillis(300).toNanos()
+                : 0);
+
+    lateNode.getProcess().resume();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(getMetadataVersion(emptyNode))
+        .isEqualTo(getMetadataVersion(cluster.controllers.get(0)));
+    assertThat(lateNode.isAlive()).isFalse();
+    assertThat(listOtherNodes(lateNode)).allMatch(SimulatedNode::isServing);
+  }
+
+  @Test
+  void retirementOfTheAbandonedHistoryDiscardsNoRestoredDirectory() {
+    SimulatedNode lateNode = cluster.brokers.get(2);
+    SimulatedNode emptyNode = cluster.brokers.get(3);
+    NodeIdentity lateIdentity = lateNode.getProcess().getIdentity();
+    NodeIdentity retired = cluster.controllers.get(0).getProcess().getIdentity();
+    backup.replaceDisks(cluster.nodes);
+    emptyNode.eraseDisk();
+    startNodes(listOtherNodes(lateNode));
+
+    sendAsNode(
+        lateIdentity,
+        emptyNode,
+        new LossMessage.RetireDirectories(Map.of(retired.directoryId(), retired.incarnationId())));
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    startNodes(listOtherNodes(lateNode));
+
+    assertThat(cluster.controllers.get(0).getDirectoryId()).isEqualTo(retired.directoryId());
+  }
+
+  @Test
+  void runOfAClonedControllerIsNotPublished() {
+    SimulatedNode broker = cluster.brokers.get(0);
+    NodeIdentity original = cluster.controllers.get(0).getProcess().getIdentity();
+    NodeIdentity clone =
+        new NodeIdentity(
+            original.clusterId(),
+            original.nodeId(),
+            original.directoryId(),
+            original.incarnationId() + 1);
+
+    sendAsNode(clone, broker, new NodeMessage.StartupQuery());
+
+    assertThat(clients.sendRequest(broker, 0, new LossMessage.ConfirmRuns(List.of())))
+        .isInstanceOfSatisfying(
+            LossMessage.RunsConfirmed.class,
+            runs ->
+                assertThat(runs.incarnationIdsByDirectoryId())
+                    .containsEntry(original.directoryId(), original.incarnationId()));
+  }
+
+  @Test
+  void controllersAtOtherAddressesHaltNoNode() {
+    SimulatedNode broker = cluster.brokers.get(0);
+    for (SimulatedNode controller : cluster.controllers) {
+      sendAsNode(controller.getProcess().getIdentity(), broker, new LossMessage.HistoryConflict());
+    }
+
+    assertThat(broker.isServing()).isTrue();
+  }
+
+  /** Sends from a host that is no part of the cluster. */
+  private void sendAsNode(NodeIdentity identity, SimulatedNode target, Message message) {
+    SimulatedProcess process = scenario.context.simulator.startProcess("other-host", 1);
+    process.setLocalIdentity(identity);
+    var loop = process.getLoops().get(0);
+    loop.execute(
+        () ->
+            loop.connect(target.config.listener(), 0, (connection, response) -> {}).send(message));
+    scenario.runFor(Duration.ofSeconds(2));
+    process.kill();
+  }
+
+  private void pauseLateNode(SimulatedNode node) {
+    node.expectHalt("not from the same restore");
+    scenario.simulation.monitor.excludeNode(node);
+    node.getProcess().pause();
+  }
+
+  private static long getMetadataVersion(SimulatedNode node) {
+    return node.getLoops().get(0).context().cluster().getMetadata().getVersion();
   }
 
   private void commitKey(String key) {

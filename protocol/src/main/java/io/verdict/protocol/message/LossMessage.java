@@ -62,6 +62,10 @@ public sealed interface LossMessage extends Message {
   @Tag(10)
   record ExcludeRuns(List<Long> incarnationIds) implements LossMessage, NodeOnly {}
 
+  /** A serving node's last message to a node that a restore separates from it. */
+  @Tag(11)
+  record HistoryConflict() implements LossMessage, NodeOnly {}
+
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}
 

@@ -35,6 +35,7 @@ import io.verdict.server.runtime.MessageDispatcher;
 import io.verdict.server.security.MetadataFilter;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Controller {
   private final BrokerLiveness liveness;
   private final ImpairmentDetector impairments;
   private final MetadataPublisher publisher;
+  private final ResumeDelay resumeDelay;
   private final Consumer<Replica> leadershipListener;
   private final Replica replica;
 
@@ -83,6 +85,7 @@ public final class Controller {
         new ImpairmentDetector(
             loop, state.getImage(), liveness, traffic, config, timing, this::onLivenessChange);
     publisher = new MetadataPublisher(loop, state.getImage(), leaderships, context.authorizer());
+    resumeDelay = new ResumeDelay(loop, context.cluster().getTiming());
     leadershipListener = leaderships.createListener(loop);
     replica =
         host.openReplica(GroupIds.METADATA, initialVoters, MetadataStateMachine::new).ownReplica;
@@ -107,8 +110,8 @@ public final class Controller {
   }
 
   private void registerHandlers(MessageDispatcher dispatcher) {
-    dispatcher.register(Subscribe.class, publisher::onSubscribe);
-    dispatcher.register(Poll.class, publisher::onPoll);
+    dispatcher.register(Subscribe.class, deferAfterPause(publisher::onSubscribe));
+    dispatcher.register(Poll.class, deferAfterPause(publisher::onPoll));
     dispatcher.register(BrokerHeartbeat.class, liveness::onHeartbeat);
     dispatcher.register(ServiceReport.class, impairments::onReport);
     dispatcher.register(
@@ -149,6 +152,17 @@ public final class Controller {
         });
   }
 
+  /** A subscriber keeps the highest version and term, even those of an abandoned history. */
+  private <T> BiConsumer<Connection, T> deferAfterPause(BiConsumer<Connection, T> handler) {
+    return (connection, request) ->
+        resumeDelay.submitTask(
+            () -> {
+              if (connection.isOpen()) {
+                handler.accept(connection, request);
+              }
+            });
+  }
+
   private void onAdminRequest(Connection connection, AdminRequest request, RequestOrder order) {
     if (leader != null) {
       leader.onAdminRequest(connection, request, order);
@@ -173,6 +187,7 @@ public final class Controller {
   }
 
   private void runPeriodicTasks() {
+    resumeDelay.runDueTasks();
     liveness.updateStatuses();
     if (leader != null) {
       leader.runPeriodicTasks();

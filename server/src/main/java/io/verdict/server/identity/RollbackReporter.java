@@ -16,7 +16,6 @@ import io.verdict.server.runtime.LoopContext;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -74,8 +73,7 @@ public final class RollbackReporter {
   private void recordControllerRun(Connection connection) {
     NodeIdentity node = connection.getPeer().node();
     if (node != null
-        && Objects.requireNonNull(cluster.getDescription()).controllers().stream()
-            .anyMatch(controller -> controller.nodeId() == node.nodeId())
+        && ControllerConflicts.isConfiguredController(cluster, connection)
         && !node.equals(controllerRuns.put(node.nodeId(), node))) {
       RunsConfirmed confirmation = createConfirmation();
       checkedConnections.forEach(client -> client.send(confirmation));

@@ -3,6 +3,7 @@ package io.verdict.server.identity;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.ControllerMessage.ProtocolError;
 import io.verdict.protocol.message.LossMessage.ExcludeRuns;
+import io.verdict.protocol.message.LossMessage.HistoryConflict;
 import io.verdict.protocol.message.LossMessage.RestoreNotice;
 import io.verdict.protocol.message.LossMessage.RetireDirectories;
 import io.verdict.protocol.message.Message;
@@ -47,6 +48,7 @@ public final class Witness implements PositionWitness {
   private final WitnessStore store;
   private final Worker worker;
   private final Address address;
+  private final ControllerConflicts conflicts;
   private final Map<Connection, Long> reportedPositions = new LinkedHashMap<>();
 
   /**
@@ -70,6 +72,7 @@ public final class Witness implements PositionWitness {
     this.store = store;
     this.worker = worker;
     this.address = address;
+    conflicts = new ControllerConflicts(context.loop(), context.cluster(), worker);
     dispatcher = context.dispatcher();
     dispatcher.register(
         StartupQuery.class, (connection, query) -> answerQuery(connection, directory, store));
@@ -77,16 +80,16 @@ public final class Witness implements PositionWitness {
     dispatcher.register(PositionChallenge.class, this::handleChallenge);
     dispatcher.register(PositionConfirmation.class, this::handleConfirmation);
     dispatcher.register(
-        RetireDirectories.class,
-        (connection, message) ->
-            message.incarnationIdsByDirectoryId().forEach(store::retireDirectory));
+        RetireDirectories.class, (connection, message) -> handleRetirements(message));
+    dispatcher.register(
+        HistoryConflict.class, (connection, message) -> conflicts.recordConflict(connection));
     dispatcher.register(
         RestoreNotice.class,
         (connection, notice) -> {
           List<Controller> controllers =
               Objects.requireNonNull(context.cluster().getDescription()).controllers();
           if (hasMissedRestore(directory, controllers, getNode(connection), notice)) {
-            refuseOtherHistory(connection);
+            handleConflict(connection);
           }
         });
     dispatcher.addOpenListener(this::addConnection);
@@ -157,6 +160,14 @@ public final class Witness implements PositionWitness {
     connection.close();
   }
 
+  private void handleConflict(Connection connection) {
+    conflicts.recordConflict(connection);
+    if (connection.supportsVersion(Versions.V3)) {
+      connection.send(new HistoryConflict());
+    }
+    refuseOtherHistory(connection);
+  }
+
   @Override
   public void recordPosition(Connection connection, long position) {
     Evidence earlierEvidence = store.recordPosition(getNode(connection), position);
@@ -172,6 +183,17 @@ public final class Witness implements PositionWitness {
   public void retireDirectory(long directoryId) {
     store.retireDirectory(directoryId, 0);
     reportRetirements();
+  }
+
+  /**
+   * A restore brings retired directory ids back, and a node that started empty refuses no peer of
+   * the abandoned history. So after a restore, only the run identifies a retired directory.
+   */
+  private void handleRetirements(RetireDirectories message) {
+    boolean isClusterRestored = !directory.listExcludedRuns().isEmpty();
+    message
+        .incarnationIdsByDirectoryId()
+        .forEach(isClusterRestored ? store::retireKnownRun : store::retireDirectory);
   }
 
   private void reportRetirements() {
@@ -210,6 +232,7 @@ public final class Witness implements PositionWitness {
     if (messages == null
         || message instanceof PositionChallenge
         || message instanceof PositionConfirmation
+        || message instanceof HistoryConflict
         || message instanceof StartupQuery) {
       return true;
     }
@@ -232,6 +255,7 @@ public final class Witness implements PositionWitness {
   }
 
   private void handleReport(Connection connection, PositionReport report) {
+    conflicts.clearConflict(connection);
     store.recordAddress(getNode(connection).nodeId(), report.address());
     recordPosition(connection, report.position());
   }
@@ -242,7 +266,7 @@ public final class Witness implements PositionWitness {
       return;
     }
     if (directory.isOfOtherHistory(challenge.evidence())) {
-      refuseOtherHistory(connection);
+      handleConflict(connection);
       return;
     }
     int witnessId = getNode(connection).nodeId();
@@ -287,7 +311,7 @@ public final class Witness implements PositionWitness {
     }
   }
 
-  private static NodeIdentity getNode(Connection connection) {
+  static NodeIdentity getNode(Connection connection) {
     return Objects.requireNonNull(connection.getPeer().node());
   }
 }

@@ -89,6 +89,14 @@ public final class WitnessStore {
     dirty |= !retired.equals(evidenceByDirectoryId.put(directoryId, retired));
   }
 
+  /** Retires a directory only if {@code incarnationId} is its last known run. */
+  synchronized void retireKnownRun(long directoryId, long incarnationId) {
+    Evidence known = evidenceByDirectoryId.get(directoryId);
+    if (known != null && known.incarnationId() == incarnationId) {
+      retireDirectory(directoryId, incarnationId);
+    }
+  }
+
   /** Returns the last known run of each retired directory, by directory id. */
   synchronized Map<Long, Long> getRetiredDirectories() {
     Map<Long, Long> incarnationIds = new TreeMap<>();
