@@ -8,6 +8,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
@@ -17,6 +18,7 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.controller.RetentionSuspension;
 import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
 import io.verdict.server.health.RecoveryProcedure.Findings;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
 class MetadataRecoveryTest {
@@ -227,15 +230,7 @@ class MetadataRecoveryTest {
   })
   void deletesNothingByASettingThatWasReplaced(String key, String earlierValue, String lostValue)
       throws IOException {
-    int groupId = createTopic("kept", 3);
-    waitFor(
-        openAdmin()
-            .configureTopicAsync(
-                "kept", Map.of(key, earlierValue, "segment.ms", "1000"), List.of()));
-    scenario.runFor(Duration.ofSeconds(1));
-    getSurvivor().killProcess();
-    waitFor(openAdmin().configureTopicAsync("kept", Map.of(key, lostValue), List.of()));
-    commitRecords("kept");
+    int groupId = createTopicWithLostSetting(key, earlierValue, lostValue);
     loseControllerMajority();
 
     assertThat(recoverCluster().suspendedSettings()).containsKey("kept");
@@ -250,16 +245,7 @@ class MetadataRecoveryTest {
     if (isTopicKnown) {
       createTopicWithRecords("single", 1);
     }
-    SimulatedNode broker = scenario.cluster.brokers.get(5);
-    waitFor(openAdmin().performOperationAsync(new DrainBroker(broker.getNodeId(), true)));
-    scenario.runFor(Duration.ofSeconds(30));
-    broker.killProcess();
-    scenario.runFor(Duration.ofSeconds(10));
-    waitFor(openAdmin().performOperationAsync(new UnregisterBroker(broker.getNodeId())));
-    scenario.runFor(Duration.ofSeconds(40));
-    getSurvivor().killProcess();
-    broker.startProcess();
-    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedNode broker = registerBrokerInLostInterval();
     int groupId = isTopicKnown ? getGroupId("single") : createTopicWithRecords("single", 1);
     waitFor(
         openAdmin()
@@ -283,6 +269,107 @@ class MetadataRecoveryTest {
     scenario.runFor(Duration.ofSeconds(5));
     assertThat(broker.findReplica(groupId)).isNull();
     assertThat(getMetadata().getTopic("__recovered-1")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"retention.ms, 1000, -1", "cleanup.policy, compact, delete"})
+  void suspendsRetentionWhileItWaitsForABroker(String key, String earlierValue, String lostValue) {
+    int groupId = createTopicWithLostSetting(key, earlierValue, lostValue);
+    List<SimulatedNode> hosts = scenario.cluster.getHosts(groupId);
+    loseControllerMajority();
+    scenario.cluster.brokers.stream()
+        .filter(broker -> !hosts.contains(broker))
+        .forEach(SimulatedNode::killProcess);
+
+    assertThatThrownBy(() -> createProcedure().recoverCluster())
+        .hasMessageContaining("waits for brokers");
+    assertThat(RetentionSuspension.listSuspendedSettings(getMetadata())).isEmpty();
+    scenario.runFor(Duration.ofSeconds(90));
+    startNodes();
+    restartNodes(scenario.cluster.brokers);
+
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("recover-commits-overwritten-topic-creation: a replica stores no topic id")
+  void keepsLostTopicApartFromAnOverwrittenCreation() throws IOException {
+    SimulatedNode survivor = requireNonNull(scenario.cluster.findLeader(GroupIds.METADATA));
+    List<SimulatedNode> lostNodes =
+        scenario.cluster.controllers.stream().filter(node -> !node.equals(survivor)).toList();
+    VerdictAdmin admin = openAdmin();
+    waitFor(admin.describeClusterAsync());
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof RaftMessage.Append append && append.groupId() == GroupIds.METADATA
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    var creation = admin.performOperationAsync(new CreateTopic("refunds", 1, 3, Map.of()));
+    scenario.runFor(Duration.ofMillis(100));
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    scenario.waitUntil(Duration.ofMinutes(5), creation::isCompletedExceptionally);
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+    restartNodes(lostNodes);
+    waitFor(openAdmin().performOperationAsync(new CreateTopic("payments", 1, 3, Map.of())));
+    commitRecords("payments");
+    lostNodes.forEach(SimulatedNode::eraseDisk);
+    startNodes();
+
+    assertThat(recoverCluster().unknownPartitions()).hasSize(1);
+
+    assertThat(new OutcomeClients(scenario).countRecords(getGroupId("__recovered-1")))
+        .isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("recover-deletes-unknown-newer-replica: the group counts as located")
+  void keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor() throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = registerBrokerInLostInterval();
+    SimulatedNode outdatedBroker = scenario.cluster.getHosts(groupId).get(0);
+    outdatedBroker.killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    waitFor(
+        openAdmin()
+            .performOperationAsync(
+                new ReassignPartition("moved", 0, new int[] {broker.getNodeId()})));
+    scenario.runFor(Duration.ofSeconds(10));
+    commitRecords("moved");
+    loseControllerMajority();
+    broker.killProcess();
+
+    createProcedure().recoverCluster();
+    startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
+  }
+
+  private SimulatedNode registerBrokerInLostInterval() {
+    SimulatedNode broker = scenario.cluster.brokers.get(5);
+    waitFor(openAdmin().performOperationAsync(new DrainBroker(broker.getNodeId(), true)));
+    scenario.runFor(Duration.ofSeconds(30));
+    broker.killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    waitFor(openAdmin().performOperationAsync(new UnregisterBroker(broker.getNodeId())));
+    scenario.runFor(Duration.ofSeconds(40));
+    getSurvivor().killProcess();
+    broker.startProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    return broker;
+  }
+
+  private int createTopicWithLostSetting(String key, String earlierValue, String lostValue) {
+    int groupId = createTopic("kept", 3);
+    waitFor(
+        openAdmin()
+            .configureTopicAsync(
+                "kept", Map.of(key, earlierValue, "segment.ms", "1000"), List.of()));
+    scenario.runFor(Duration.ofSeconds(1));
+    getSurvivor().killProcess();
+    waitFor(openAdmin().configureTopicAsync("kept", Map.of(key, lostValue), List.of()));
+    commitRecords("kept");
+    return groupId;
   }
 
   private int[] movePartitionInLostInterval(String topic, int groupId) {

@@ -79,13 +79,29 @@ class RandomLossTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void recoveryChangesNoAnswer(int seed) throws IOException {
+    checkRecovery(seed, this::changeMetadata);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void recoveryChangesNoAnswerAfterALostTopicDeletion(int seed) throws IOException {
+    operator.waitFor(operator.admin.createTopicAsync("deleted", 1, Map.of()));
+    checkRecovery(
+        seed,
+        () -> {
+          operator.waitFor(operator.admin.deleteTopicAsync("deleted"));
+          changeMetadata();
+        });
+  }
+
+  private void checkRecovery(int seed, Runnable lostChanges) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     List<SimulatedNode> lostNodes = stopUnderLoad(cluster.controllers);
     // The first controller to stop lags, and the last one may have uncommitted entries.
     lostNodes.remove(random.nextBoolean() ? 0 : 2);
     startInRandomOrder(lostNodes);
     assertThat(resolveHandles()).containsAll(handles);
-    changeMetadata();
+    lostChanges.run();
     stopUnderLoad(lostNodes);
     Map<Integer, Long> appliedIndexes = new TreeMap<>();
     cluster

@@ -15,6 +15,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -61,12 +62,12 @@ final class MetadataRecovery {
 
   /** Returns the entry that starts a recovery, to follow the last entry of {@code replica}. */
   static MetadataRecord.Entry createStartEntry(MetadataImage applied, Replica replica) {
+    MetadataImage image = replayLog(applied, replica);
+    // Running brokers can confirm the outdated settings as soon as this entry is committed.
+    List<Change> changes = new ArrayList<>(RetentionSuspension.planChanges(image));
+    image.getBrokers().forEach(broker -> changes.add(invalidateRegistration(broker)));
     return new MetadataRecord.Entry(
-        MetadataState.createRecoveryRequestId(replica.getTerm()),
-        new MetadataDelta(
-            replayLog(applied, replica).getBrokers().stream()
-                .map(MetadataRecovery::invalidateRegistration)
-                .toList()));
+        MetadataState.createRecoveryRequestId(replica.getTerm()), new MetadataDelta(changes));
   }
 
   /** Returns a copy of {@code applied} with the remaining entries of {@code replica}. */

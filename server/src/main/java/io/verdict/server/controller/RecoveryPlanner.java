@@ -56,7 +56,7 @@ public final class RecoveryPlanner {
   }
 
   List<Change> planChanges(UUID recoveredTopicId) {
-    List<Change> changes = new ArrayList<>(RetentionSuspension.planChanges(metadata));
+    List<Change> changes = new ArrayList<>();
     for (PartitionMetadata partition : metadata.getPartitions()) {
       int groupId = partition.groupId();
       if (inventory.hasMoved(partition)) {
