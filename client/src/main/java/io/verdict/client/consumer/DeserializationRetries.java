@@ -1,5 +1,6 @@
 package io.verdict.client.consumer;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
@@ -23,8 +24,8 @@ import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Decides which failures of a deserializer are retried. It may depend on a service, such as a
- * schema registry. An exception cannot prove that the record is not its cause, so only the
- * application's own {@link RetriableException} is retried without a timeout.
+ * schema registry. An exception cannot prove that the record is not its cause, so only an interrupt
+ * and the application's own {@link RetriableException} are retried without a timeout.
  */
 final class DeserializationRetries {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -33,8 +34,8 @@ final class DeserializationRetries {
   private static final int MAX_CAUSE_COUNT = 100;
 
   /** {@code HttpURLConnection} has the status only in its message. */
-  private static final Pattern RETRIABLE_STATUS =
-      Pattern.compile("HTTP response code: (408|429|5\\d\\d) ");
+  private static final Pattern INVALID_REQUEST_STATUS =
+      Pattern.compile("HTTP response code: (400|422) ");
 
   private record FirstFailure(long offset, long nanos) {}
 
@@ -50,7 +51,10 @@ final class DeserializationRetries {
         Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
             .limit(MAX_CAUSE_COUNT)
             .toList();
-    if (causes.stream().anyMatch(RetriableException.class::isInstance)) {
+    if (causes.stream()
+        .anyMatch(
+            cause ->
+                cause instanceof RetriableException || cause instanceof InterruptedException)) {
       return true;
     }
     if (causes.stream().noneMatch(cause -> cause instanceof Error || isNetworkError(cause))) {
@@ -78,14 +82,14 @@ final class DeserializationRetries {
 
   /** The JDK's HTTP clients report a closed connection with the exceptions that parsers use. */
   private static boolean isHttpFailure(Throwable failure) {
-    return RETRIABLE_STATUS.matcher(failure.toString()).find()
-        || Arrays.stream(failure.getStackTrace())
+    // HttpURLConnection throws FileNotFoundException for the statuses 404 and 410.
+    return !(failure instanceof FileNotFoundException)
+        && !INVALID_REQUEST_STATUS.matcher(failure.toString()).find()
+        && Arrays.stream(failure.getStackTrace())
             .limit(1)
             .anyMatch(
                 frame ->
                     "java.net.http".equals(frame.getModuleName())
-                        || frame.getClassName().startsWith("sun.net.www.http.")
-                        || (frame.getClassName().startsWith("sun.net.")
-                            && frame.getClassName().endsWith("Stream")));
+                        || frame.getClassName().startsWith("sun.net."));
   }
 }

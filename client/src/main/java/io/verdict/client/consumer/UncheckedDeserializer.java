@@ -3,7 +3,10 @@ package io.verdict.client.consumer;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Deserializer;
@@ -12,7 +15,8 @@ import org.apache.kafka.common.serialization.Deserializer;
  * Wraps a deserializer's checked exceptions, which Kotlin and Scala throw, and its errors. After
  * one of those, Kafka's consumer would skip the failing record and the others of its poll.
  */
-record UncheckedDeserializer<T>(Deserializer<T> delegate) implements Deserializer<T> {
+record UncheckedDeserializer<T>(Deserializer<T> delegate)
+    implements Deserializer<T>, ClusterResourceListener {
   @SuppressWarnings("unchecked") // As in Kafka, the caller vouches for the class's type argument.
   static <T> Deserializer<T> createDeserializer(Map<String, Object> properties, boolean isKey) {
     AbstractConfig config = new AbstractConfig(ConsumerConfig.configDef(), properties, false);
@@ -34,9 +38,20 @@ record UncheckedDeserializer<T>(Deserializer<T> delegate) implements Deserialize
     try {
       return delegate.deserialize(topic, headers, data);
     } catch (Exception | Error failure) {
+      if (failure instanceof InterruptedException interrupt) {
+        // This restores the interrupt status, which matters if the consumer defers the exception.
+        throw new InterruptException(interrupt);
+      }
       throw failure instanceof RuntimeException unchecked
           ? unchecked
           : new SerializationException(failure);
+    }
+  }
+
+  @Override
+  public void onUpdate(ClusterResource cluster) {
+    if (delegate instanceof ClusterResourceListener listener) {
+      listener.onUpdate(cluster);
     }
   }
 

@@ -25,7 +25,7 @@ class DeserializationRetriesTest {
   private final DeserializationRetries retries = new DeserializationRetries(() -> nowNanos);
 
   @ParameterizedTest
-  @CsvSource({"400, false", "404, false", "429, true", "503, true"})
+  @CsvSource({"400, false", "401, true", "403, true", "404, false", "429, true", "503, true"})
   void retriesOnlyATemporaryHttpStatus(int status, boolean expectedRetry) throws IOException {
     HttpServer registry =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -64,6 +64,13 @@ class DeserializationRetriesTest {
     nowNanos += Duration.ofDays(1).toNanos();
 
     assertThat(shouldRetry(0, new NetworkException())).isTrue();
+  }
+
+  @Test
+  void retriesAnInterruptWithoutATimeout() {
+    assertThat(shouldRetry(0, new IllegalStateException(new InterruptedException()))).isTrue();
+    nowNanos += Duration.ofDays(1).toNanos();
+    assertThat(shouldRetry(0, new InterruptedException())).isTrue();
   }
 
   private boolean shouldRetry(long offset, Exception cause) {

@@ -1,12 +1,21 @@
 package io.verdict.client.consumer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.platform.commons.util.ExceptionUtils;
@@ -29,5 +38,38 @@ class UncheckedDeserializerTest {
             () -> deserializer.deserialize("orders", new RecordHeaders(), ByteBuffer.allocate(1)))
         .isInstanceOf(SerializationException.class)
         .hasCause(failure);
+  }
+
+  @Test
+  void restoresTheInterruptStatus() {
+    var deserializer =
+        new UncheckedDeserializer<String>(
+            (topic, data) -> {
+              throw ExceptionUtils.throwAsUncheckedException(new InterruptedException());
+            });
+
+    Throwable failure =
+        catchThrowable(
+            () -> deserializer.deserialize("orders", new RecordHeaders(), ByteBuffer.allocate(1)));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(failure).isInstanceOf(InterruptException.class);
+  }
+
+  @Test
+  void forwardsTheClusterId() {
+    List<ClusterResource> updates = new ArrayList<>();
+    class ListeningDeserializer extends StringDeserializer implements ClusterResourceListener {
+      @Override
+      public void onUpdate(ClusterResource cluster) {
+        updates.add(cluster);
+      }
+    }
+    ClusterResourceListeners listeners = new ClusterResourceListeners();
+    listeners.maybeAdd(new UncheckedDeserializer<>(new ListeningDeserializer()));
+
+    listeners.onUpdate(new ClusterResource("cluster"));
+
+    assertThat(updates).containsExactly(new ClusterResource("cluster"));
   }
 }
