@@ -11,9 +11,9 @@ where the cost is stated. A batch that reaches its leader before the decision ca
 |---|---|
 | Remember the last ended transaction in the partition | It misses partitions that the transaction had not written to |
 | `TRANSACTION_ABORTABLE` after a commit | The Java client would pass it to the repeated commit, which had succeeded. |
-| Acknowledge and discard every such batch | It loses an acknowledged record, unless its `send` threw |
+| Acknowledge and discard the batch | It loses an acknowledged record |
 
 Tests: `RegisteredTransactionTest.refusesNewBatchesAfterItsCommit` and `refusesNewBatchesAfterFencing`. Two differential scenarios
 had expected the acknowledgement of a late batch.
 
-The refusal at first [made the repeated commit fail](bug-rejected-send-fails-repeated-commit.md).
+The refusal [makes the repeated commit fail](bug-rejected-send-fails-repeated-commit.md).

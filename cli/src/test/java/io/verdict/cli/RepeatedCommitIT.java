@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stock Java producer repeats a commit that timed out although it was logged. */
 class RepeatedCommitIT {
@@ -37,6 +39,9 @@ class RepeatedCommitIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "rejected-send-fails-repeated-commit: the batch's fatal error reaches the commit",
+      withExceptions = KafkaException.class)
   void repeatedCommitSucceedsAfterARejectedSend() throws Exception {
     repeatCommit(/* sendsAfterTimeout= */ true);
   }

@@ -125,13 +125,13 @@ class RegisteredTransactionTest {
   }
 
   @Test
-  void storesNoNewBatchAfterItsCommit() {
+  void refusesNewBatchesAfterItsCommit() {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
 
     assertThat(sendBatch(WRITTEN, 0)).as("a duplicate").isEqualTo(Errors.NONE);
-    checkRefusals(Errors.DUPLICATE_SEQUENCE_NUMBER, Errors.INVALID_PRODUCER_ID_MAPPING);
+    checkRefusals(Errors.INVALID_PRODUCER_ID_MAPPING);
     client.initializeProducer(TRANSACTIONAL_ID);
-    checkRefusals(Errors.DUPLICATE_SEQUENCE_NUMBER, Errors.INVALID_PRODUCER_ID_MAPPING);
+    checkRefusals(Errors.INVALID_PRODUCER_ID_MAPPING);
   }
 
   @Test
@@ -142,7 +142,7 @@ class RegisteredTransactionTest {
     assertThat(sendBatch(WRITTEN, 0)).isEqualTo(Errors.NONE);
     producer = fenced;
 
-    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
     assertThat(getLogEndOffset(WRITTEN)).isEqualTo(2);
   }
@@ -160,11 +160,30 @@ class RegisteredTransactionTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
+  /** The client has abandoned the copy, so it has not seen the error and still commits. */
+  @Test
+  void commitsAfterADelayedCopyOfABatchWasRefused() {
+    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(Errors.NONE);
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId(WRITTEN));
+    SimulatedNode follower =
+        scenario.cluster.brokers.stream().filter(node -> node != leader).findFirst().orElseThrow();
+    List<SimulatedNode> stoppedBrokers =
+        scenario.cluster.brokers.stream().filter(node -> node != follower).toList();
+    stoppedBrokers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(client.callNode(follower, createProduce(WRITTEN, 1)))
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE);
+    stoppedBrokers.forEach(SimulatedNode::startProcess);
+
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void refusesNewBatchesAfterFencing() {
     client.initializeProducer(TRANSACTIONAL_ID);
 
-    checkRefusals(Errors.TRANSACTION_ABORTABLE, Errors.TRANSACTION_ABORTABLE);
+    checkRefusals(Errors.TRANSACTION_ABORTABLE);
   }
 
   @Test
@@ -268,9 +287,9 @@ class RegisteredTransactionTest {
     producer = client.initializeProducer(TRANSACTIONAL_ID);
   }
 
-  private void checkRefusals(Errors laterBatchError, Errors firstBatchError) {
-    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(laterBatchError);
-    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(firstBatchError);
+  private void checkRefusals(Errors expected) {
+    assertThat(sendBatch(WRITTEN, 1)).isEqualTo(expected);
+    assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(expected);
     assertThat(getLogEndOffset(WRITTEN)).isEqualTo(1);
     assertThat(getLogEndOffset(UNWRITTEN)).isZero();
   }

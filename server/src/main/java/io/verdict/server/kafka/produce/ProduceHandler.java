@@ -56,10 +56,6 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       new Result(
           Errors.INVALID_PRODUCER_ID_MAPPING, "The transaction has committed without this batch");
 
-  /** Completes a batch in the client, without offsets and without an exception. */
-  private static final Result DISCARDED =
-      new Result(Errors.DUPLICATE_SEQUENCE_NUMBER, COMMITTED_WITHOUT_BATCH.message());
-
   private final KafkaLoop loop;
   private final KafkajsRetryGuard retryGuard;
 
@@ -227,8 +223,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
 
   /**
    * The Java client's {@code send} throws during an unfinished commit, but keeps its record, and
-   * transmits it if the transaction has written to that partition. Every accepted record is
-   * acknowledged before a repeated EndTxn, so no other new batch can follow a commit.
+   * transmits it if the transaction has written to that partition.
    */
   private boolean mayFollowRejectedSend(KafkaRequest request, byte[] batch) {
     BatchSequence sequence = BatchSequence.fromBatch(batch);
@@ -239,9 +234,9 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   }
 
   /**
-   * The client gives a batch's error to its pending commit. So an abortable error requires a logged
-   * abort, except for the fast refusal without a quorum. A batch that follows the commit is
-   * discarded without an error.
+   * The client gives a batch's error to its pending commit, so that error must not be abortable
+   * after a commit. This decides nothing: the batch may be a delayed copy, whose error no client
+   * receives.
    */
   private void protectRepeatedCommit(
       KafkaRequest request,
@@ -249,10 +244,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       TransactionId id,
       Result result,
       Consumer<Result> callback) {
-    // Without the repetition of EndTxn, the batch may have accepted records.
-    Result afterCommit = loop.node.isEndTxnRetryRequired() ? DISCARDED : COMMITTED_WITHOUT_BATCH;
     if (result.error() != Errors.TRANSACTION_ABORTABLE || !loop.shards.hasQuorum(id.shard())) {
-      callback.accept(result.equals(COMMITTED_WITHOUT_BATCH) ? afterCommit : result);
+      callback.accept(result);
       return;
     }
     CoordinatorRequests.checkOwner(
@@ -266,15 +259,17 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
                 error.exception() instanceof RetriableException ? STATE_LOG_UNAVAILABLE : result);
             return;
           }
-          loop.shards.decideTransaction(
+          loop.shards.getTransactionStatus(
               id,
-              /* commit= */ false,
               status -> {
-                Decision decision = status == null ? null : status.decision();
-                if (decision == null) {
+                if (status == null) {
                   callback.accept(STATE_LOG_UNAVAILABLE);
                 } else {
-                  callback.accept(decision.isCommitted() ? afterCommit : result);
+                  Decision decision = status.decision();
+                  callback.accept(
+                      decision != null && decision.isCommitted()
+                          ? COMMITTED_WITHOUT_BATCH
+                          : result);
                 }
               });
         });

@@ -12,7 +12,9 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetCurrentTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionUsage;
+import io.verdict.protocol.message.CoordinatorMessage.NumberedStatus;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
@@ -110,6 +112,13 @@ public final class ShardClient {
                 new RequestKey(TransactionUsage.class, response.requestId()),
                 response.error(),
                 response));
+    dispatcher.register(
+        NumberedStatus.class,
+        (connection, response) ->
+            handleResponse(
+                new RequestKey(NumberedStatus.class, response.requestId()),
+                response.status().error(),
+                response.status()));
     requests =
         new RequestTable<>(
             RetryScheduler.followCluster(loop, cluster, RetryScheduler.Backoff.DEFAULT),
@@ -204,6 +213,17 @@ public final class ShardClient {
         error -> callback.accept(error == ErrorCode.DISK_FULL ? ErrorCode.NO_QUORUM : error));
   }
 
+  /** Decides nothing. A leader of an earlier release is not asked, and shows no decision. */
+  public void getTransactionStatus(
+      TransactionId id, Consumer<@Nullable TransactionStatus> callback) {
+    long requestId = loop.getRandom().nextLong();
+    addRequest(
+        new RequestKey(NumberedStatus.class, requestId),
+        id.shard(),
+        new GetNumberedStatus(requestId, id),
+        response -> callback.accept((TransactionStatus) response));
+  }
+
   public void getTransactionUsage(TransactionId id, Consumer<@Nullable TransactionUsage> callback) {
     long requestId = loop.getRandom().nextLong();
     addRequest(
@@ -294,6 +314,11 @@ public final class ShardClient {
       untrackedAnswer = new RegistrationResult(request.requestId(), ErrorCode.NONE);
     } else if (message instanceof GetTransactionUsage request) {
       untrackedAnswer = new TransactionUsage(request.requestId(), ErrorCode.NONE, false);
+    } else if (message instanceof GetNumberedStatus request) {
+      untrackedAnswer =
+          new NumberedStatus(
+              request.requestId(),
+              new TransactionStatus(request.transactionId(), ErrorCode.NONE, null, 0));
     } else {
       return cluster.sendToLeader(groupId, message);
     }
