@@ -56,13 +56,17 @@ final class BlockingKafkaClient {
   }
 
   InitProducerIdResponseData initializeProducer(String transactionalId) {
+    return initializeProducer(transactionalId, Duration.ofMinutes(10));
+  }
+
+  InitProducerIdResponseData initializeProducer(String transactionalId, Duration timeout) {
     AbstractResponse response =
         callCoordinator(
             CoordinatorType.TRANSACTION,
             transactionalId,
             new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)
-                .setTransactionTimeoutMs(600_000));
+                .setTransactionTimeoutMs((int) timeout.toMillis()));
     assertThat(KafkaRequests.getError(response)).isEqualTo(Errors.NONE);
     return ((InitProducerIdResponse) response).data();
   }

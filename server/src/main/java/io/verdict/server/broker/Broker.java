@@ -50,6 +50,7 @@ public final class Broker {
   private final BrokerContext context;
   private final WriteHandler writeHandler;
   private final TakeoverQueue takeovers;
+  private final TimeoutSuspender timeoutSuspender;
   private final DeletionAborts deletionAborts;
   private final Int2ObjectHashMap<Partition> partitions = new Int2ObjectHashMap<>();
   private final List<Consumer<Partition>> listeners = new ArrayList<>();
@@ -87,6 +88,7 @@ public final class Broker {
     this.writeHandler = new WriteHandler(loopContext, producers, partitions);
     this.deletionAborts = new DeletionAborts(loopContext);
     this.takeovers = new TakeoverQueue(loop, config.maxWaitingBytes());
+    this.timeoutSuspender = new TimeoutSuspender(loop, loopContext.cluster());
 
     for (int groupId : host.getStoredGroupIds()) {
       if (GroupIds.isPartition(groupId)) {
@@ -184,6 +186,7 @@ public final class Broker {
   private void runTimers() {
     long nowNanos = loop.getMonotonicNanos();
     context.producers().runTimers(nowNanos);
+    timeoutSuspender.extendDeadlines(maintenanceQueue);
     context.monitor().runTimers(nowNanos);
     takeovers.runTimers(nowNanos);
     while (!leadersWithMarkers.isEmpty()) {

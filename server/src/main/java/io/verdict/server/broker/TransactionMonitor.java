@@ -212,7 +212,10 @@ final class TransactionMonitor {
     if (watch.inquiryCount >= UNANSWERED_INQUIRY_COUNT) {
       watch.leader.confirmOpen(watch.transaction);
     }
+    // Applying the entry would cancel an extension that TimeoutSuspender makes in between.
+    boolean isSuspended = !watch.transaction.isNative && !cluster.hasQuorum(getShardGroupId(watch));
     if (watch.abortReason == null
+        && !isSuspended
         && watch.transaction.hasKnownTimeout()
         && nowNanos >= watch.timeoutReplicationNanos) {
       watch.timeoutReplicationNanos = nowNanos + TIMEOUT_REPLICATION_NANOS;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.transaction.TransactionId;
@@ -13,9 +14,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Measures the timeout of registered transactions, for those that no partition enforces: each is
- * deleted, or never stored the write. Every replica measures, so that an election restarts no
- * timeout. An outage of one of the transaction's partitions does not count.
+ * Measures the timeout of registered transactions, which their partitions may fail to enforce: each
+ * is deleted, never stored the write, or keeps restarting. Every replica measures, so that an
+ * election restarts no timeout. An outage of the shard or of a registered partition does not count.
  */
 final class OrphanedTransactions {
   private static final long SCAN_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -44,13 +45,16 @@ final class OrphanedTransactions {
     ageNanosById = new HashMap<>();
     for (TransactionRegistration registration : registry.getAllRegistrations()) {
       TransactionId id = registration.transactionId();
-      boolean isAvailable = Arrays.stream(registration.groupIds()).noneMatch(this::isOffline);
+      if (registration.groupIds().length == 0) {
+        continue; // The timeout starts with the first record.
+      }
+      boolean isAvailable =
+          cluster.hasQuorum(GroupIds.getShardGroupId(id.shard()))
+              && Arrays.stream(registration.groupIds()).noneMatch(this::isOffline);
       Long previousNanos = previous.get(id);
       long ageNanos = previousNanos == null ? 0 : previousNanos + (isAvailable ? observedNanos : 0);
       ageNanosById.put(id, ageNanos);
-      if (isAvailable
-          && registration.groupIds().length > 0
-          && ageNanos >= MILLISECONDS.toNanos(registration.timeoutMillis())) {
+      if (isAvailable && ageNanos >= MILLISECONDS.toNanos(registration.timeoutMillis())) {
         onExpired.accept(id);
       }
     }

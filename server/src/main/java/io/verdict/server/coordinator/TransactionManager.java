@@ -79,12 +79,8 @@ final class TransactionManager {
     inquiries.onTick(this::expireHeldCommit);
   }
 
-  /** Aborts the expired transaction {@code id}, unless a partition enforces its timeout. */
   void abortOrphanedTransaction(TransactionId id) {
-    if (inquiries.getInquirers(id).stream()
-        .allMatch(partition -> metadata.isPartitionDeleted(partition.groupId()))) {
-      decider.abortExpiredTransaction(id);
-    }
+    decider.abortExpiredTransaction(id);
   }
 
   /**

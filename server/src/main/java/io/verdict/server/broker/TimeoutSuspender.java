@@ -1,0 +1,50 @@
+package io.verdict.server.broker;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.net.Clock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Extends the deadlines of stock transactions by the time in which they could not commit: while
+ * their partition or their shard had no quorum, or this loop was paused. Followers do so too, since
+ * a logged remaining timeout only ever shortens a deadline.
+ */
+final class TimeoutSuspender {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Clock clock;
+  private final ClusterView cluster;
+  private long lastMonotonicNanos;
+  private long lastActiveNanos;
+
+  TimeoutSuspender(Clock clock, ClusterView cluster) {
+    this.clock = clock;
+    this.cluster = cluster;
+    lastMonotonicNanos = clock.getMonotonicNanos();
+    lastActiveNanos = clock.getActiveNanos();
+  }
+
+  /** Must precede each check of the deadlines, which a pause may have exceeded. */
+  void extendDeadlines(Iterable<Partition> partitions) {
+    long nowNanos = clock.getMonotonicNanos();
+    long elapsedNanos = nowNanos - lastMonotonicNanos;
+    if (elapsedNanos < INTERVAL_NANOS) {
+      return;
+    }
+    long activeNanos = clock.getActiveNanos() - lastActiveNanos;
+    lastMonotonicNanos = nowNanos;
+    lastActiveNanos += activeNanos;
+    for (Partition partition : partitions) {
+      for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
+        if (!transaction.isNative) {
+          boolean isAvailable =
+              cluster.hasQuorum(partition.getGroupId())
+                  && cluster.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()));
+          long outageNanos = isAvailable ? elapsedNanos - activeNanos : elapsedNanos;
+          transaction.deadlineNanos += Math.min(outageNanos, nowNanos - transaction.openNanos);
+        }
+      }
+    }
+  }
+}

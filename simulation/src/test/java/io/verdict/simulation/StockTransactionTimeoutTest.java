@@ -1,0 +1,129 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.metadata.AdminOperation;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stock transaction's timeout runs while its partition and its shard have quorums. */
+class StockTransactionTimeoutTest {
+  private static final String TRANSACTIONAL_ID = "checkpoint";
+  private static final String TOPIC = Topics.PERMANENT.get(0);
+  private static final Duration TIMEOUT = ofSeconds(60);
+  private static final Duration OUTAGE_DURATION = ofSeconds(90);
+
+  private final Scenario scenario = Scenario.startCluster(ClusterPlan.createDefault(3, 3, 1));
+  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+  private final InitProducerIdResponseData producer =
+      client.initializeProducer(TRANSACTIONAL_ID, TIMEOUT);
+
+  @BeforeEach
+  void beginTransaction() {
+    assertThat(sendBatch(TOPIC)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void excludesAControllerOutageOnEveryReplica() {
+    stopMajority(scenario.cluster.controllers);
+    findLeader().killProcess();
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void excludesAControllerOutageWithoutAPartition() {
+    scenario.performOperation(new AdminOperation.DeleteTopic(TOPIC));
+    List<SimulatedNode> controllers = scenario.cluster.controllers;
+    // Pauses keep every replica's measurement, whichever of them leads afterwards.
+    for (SimulatedNode survivor : controllers) {
+      for (SimulatedNode controller : controllers) {
+        if (controller != survivor) {
+          controller.getProcess().pauseFor(OUTAGE_DURATION);
+        }
+      }
+      scenario.runFor(OUTAGE_DURATION.plusSeconds(5));
+    }
+
+    assertThat(sendBatch(Topics.PERMANENT.get(1))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void excludesAPartitionOutageOnTheSurvivingReplica() {
+    stopMajority(scenario.cluster.brokers);
+
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void excludesAPauseOfAllBrokers() {
+    scenario.cluster.brokers.forEach(broker -> broker.getProcess().pauseFor(OUTAGE_DURATION));
+    scenario.runFor(OUTAGE_DURATION.plusSeconds(10));
+
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void continuesWithTheRemainingTimeAfterAnOutage() {
+    scenario.runFor(TIMEOUT.minusSeconds(20));
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(OUTAGE_DURATION);
+    scenario.cluster.controllers.forEach(SimulatedNode::startProcess);
+    scenario.runFor(ofSeconds(25));
+
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  /** No leader runs long enough to log the remaining timeout. */
+  @Test
+  void expiresDespiteFrequentBrokerRestarts() {
+    for (int round = 0; round < 30; round++) {
+      scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+      scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+      scenario.runFor(ofSeconds(4));
+    }
+
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  /** Stops all of {@code nodes} but the first, and restarts them after the outage. */
+  private void stopMajority(List<SimulatedNode> nodes) {
+    List<SimulatedNode> majority = nodes.subList(1, nodes.size());
+    majority.forEach(SimulatedNode::killProcess);
+    scenario.runFor(OUTAGE_DURATION);
+    majority.forEach(SimulatedNode::startProcess);
+    scenario.runFor(ofSeconds(10));
+  }
+
+  private SimulatedNode findLeader() {
+    return scenario.cluster.findLeader(
+        scenario.cluster.getMetadata().getTopic(TOPIC).groupIds()[0]);
+  }
+
+  private Errors commitTransaction() {
+    return client.endTransaction(TRANSACTIONAL_ID, producer, /* isCommit= */ true);
+  }
+
+  private Errors sendBatch(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    MemoryRecords records =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            producer.producerId(),
+            producer.producerEpoch(),
+            0,
+            new SimpleRecord(Topics.createValue(0, 0, 0)));
+    return client.callLeader(
+        partition, KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records));
+  }
+}
