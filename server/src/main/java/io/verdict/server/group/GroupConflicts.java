@@ -7,7 +7,6 @@ import io.verdict.server.runtime.ChangeTracker;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
-import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
@@ -28,15 +27,9 @@ final class GroupConflicts {
   /** Makes the client repeat its request, which then has a later bound. */
   static final class ConflictException extends CoordinatorLoadInProgressException {
     private static final long serialVersionUID = 1;
-    private static final String MESSAGE =
-        "The group may have changed since this request was sent; repeat it";
 
     ConflictException() {
-      super(MESSAGE);
-    }
-
-    static boolean isCauseOf(ApiError error) {
-      return MESSAGE.equals(error.message());
+      super("The group may have changed since this request was sent; repeat it");
     }
   }
 
@@ -67,13 +60,21 @@ final class GroupConflicts {
   /** Admits the records of {@code result}, which must not have been applied, and returns it. */
   <T> CoordinatorResult<T, CoordinatorRecord> admitRecords(
       CoordinatorResult<T, CoordinatorRecord> result, RequestOrder order) {
-    admitChanges(
-        result.records().stream()
-            .map(CoordinatorRecord::key)
-            .filter(OffsetCommitKey.class::isInstance)
-            .toList(),
-        order);
+    admitChanges(listOffsetKeys(result), order);
     return result;
+  }
+
+  /** Returns whether {@link #admitRecords} would throw. */
+  boolean hasConflict(CoordinatorResult<?, CoordinatorRecord> result, RequestOrder order) {
+    return listOffsetKeys(result).stream()
+        .anyMatch(key -> tracker.hasConflict(hashResource(key), order));
+  }
+
+  private static List<?> listOffsetKeys(CoordinatorResult<?, CoordinatorRecord> result) {
+    return result.records().stream()
+        .map(CoordinatorRecord::key)
+        .filter(OffsetCommitKey.class::isInstance)
+        .toList();
   }
 
   private static long hashResource(Object resource) {

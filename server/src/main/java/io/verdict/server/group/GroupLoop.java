@@ -153,6 +153,14 @@ final class GroupLoop {
       String consumerGroupId,
       Reply<T> reply,
       Function<PartitionCoordinator, PartitionCoordinator.WriteOperation<T>> operation) {
+    SendTimeBounds sendTime = request.getConnection().getSendTime();
+    RequestOrder orderIfOpen =
+        isRetried || request.getConnection().isJavaClient()
+            ? sendTime.getProvenOrder(Bound::monotonicNanos)
+            : sendTime.getArrivalOrder(Bound::monotonicNanos);
+    // Only a request that can then succeed waits for a close. The bounds advance while the
+    // connection is idle, which it would never be again if each queued request waited.
+    AtomicBoolean isAdmissibleIfOpen = new AtomicBoolean();
     BiConsumer<RequestOrder, Reply<T>> attempt =
         (order, attemptReply) ->
             callCoordinator(
@@ -161,35 +169,29 @@ final class GroupLoop {
                 attemptReply,
                 (coordinator, result) ->
                     coordinator.executeWrite(
-                        groups ->
-                            coordinator
-                                .getConflicts()
-                                .admitRecords(
-                                    operation.apply(coordinator).generateRecords(groups), order),
+                        groups -> {
+                          var changes = operation.apply(coordinator).generateRecords(groups);
+                          GroupConflicts conflicts = coordinator.getConflicts();
+                          try {
+                            return conflicts.admitRecords(changes, order);
+                          } catch (GroupConflicts.ConflictException e) {
+                            isAdmissibleIfOpen.set(!conflicts.hasConflict(changes, orderIfOpen));
+                            throw e;
+                          }
+                        },
                         result));
-    SendTimeBounds sendTime = request.getConnection().getSendTime();
-    // The coordinator's loop sets it.
-    AtomicBoolean hasConflict = new AtomicBoolean();
     attempt.accept(
         sendTime.getSettledOrder(Bound::monotonicNanos),
         new Reply<>(
             result -> {
-              Runnable sendResult = () -> reply.sendResult(result);
-              if (!hasConflict.get()) {
-                sendResult.run();
-              } else if (isRetried || request.getConnection().isJavaClient()) {
+              if (isAdmissibleIfOpen.get()) {
                 sendTime.awaitClose(
-                    () -> attempt.accept(sendTime.getProvenOrder(Bound::monotonicNanos), reply),
-                    sendResult);
+                    () -> attempt.accept(orderIfOpen, reply), () -> reply.sendResult(result));
               } else {
-                sendTime.handleConflict(
-                    Bound::monotonicNanos, order -> attempt.accept(order, reply), sendResult);
+                reply.sendResult(result);
               }
             },
-            error -> {
-              hasConflict.set(GroupConflicts.ConflictException.isCauseOf(error));
-              return reply.errorFactory().apply(error);
-            }));
+            reply.errorFactory()));
   }
 
   /** As {@link #callCoordinator}, but a partition without records yields {@code emptyResult}. */

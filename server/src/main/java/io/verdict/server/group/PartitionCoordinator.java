@@ -470,7 +470,13 @@ final class PartitionCoordinator {
       if (result != null && !result.replayRecords() && result.records().size() > 1) {
         close();
       }
-      sendAfterCommit(reply.errorFactory().apply(ApiError.fromThrowable(e)), reply);
+      T refusal = reply.errorFactory().apply(ApiError.fromThrowable(e));
+      if (e instanceof GroupConflicts.ConflictException) {
+        // It reveals no uncommitted state, and its connection's queue must drain before a retry.
+        reply.sendResult(refusal);
+      } else {
+        sendAfterCommit(refusal, reply);
+      }
       return;
     } finally {
       snapshots.deleteSnapshot(epoch);

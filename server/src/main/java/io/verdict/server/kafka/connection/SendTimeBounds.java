@@ -49,6 +49,11 @@ public final class SendTimeBounds {
     return createOrder(clock, settledBound);
   }
 
+  /** Returns the order by arrival, which is valid only if {@link #awaitClose} sees no close. */
+  public RequestOrder getArrivalOrder(ToLongFunction<Bound> clock) {
+    return createOrder(clock, getLatestBound());
+  }
+
   /**
    * Returns the order by arrival if the request followed the previous response too closely to have
    * timed out in transit, and otherwise the proven order.
@@ -84,7 +89,7 @@ public final class SendTimeBounds {
       refuse.run();
       return;
     }
-    awaitClose(() -> retry.accept(createOrder(clock, getLatestBound())), refuse);
+    awaitClose(() -> retry.accept(getArrivalOrder(clock)), refuse);
   }
 
   /** Waits for the close that follows an abandoned request, and then runs one of the callbacks. */
