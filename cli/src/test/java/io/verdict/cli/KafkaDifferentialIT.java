@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -61,7 +62,7 @@ class KafkaDifferentialIT {
   private final Set<String> sentPaths = ConcurrentHashMap.newKeySet();
   private final Set<Difference> observedDifferences = ConcurrentHashMap.newKeySet();
   private final Map<String, Set<Integer>> unlistedDifferences = new ConcurrentSkipListMap<>();
-  private List<Future<Void>> runs;
+  private final List<Future<Void>> runs = new ArrayList<>();
   private SocketFactory verdictSockets;
   private int verdictPort;
   private int kafkaPort;
@@ -87,7 +88,11 @@ class KafkaDifferentialIT {
         kafkaPort = kafka.port();
         readServedApis();
         kafka.waitUntilReady();
-        runScenarios();
+        // A later scenario gives Kafka a group with an empty id, which every run would list.
+        Map<Boolean, List<KafkaScenario>> scenariosByListing =
+            scenarios.stream().collect(Collectors.partitioningBy(KafkaDifferentialIT::listsGroups));
+        runScenarios(scenariosByListing.getOrDefault(true, List.of()));
+        runScenarios(scenariosByListing.getOrDefault(false, List.of()));
       }
       for (LocalNode node : verdict.cluster().processes().nodes()) {
         node.checkRunning();
@@ -156,10 +161,15 @@ class KafkaDifferentialIT {
     }
   }
 
+  private static boolean listsGroups(KafkaScenario scenario) {
+    return scenario.getRequests().stream()
+        .anyMatch(request -> request.api() == ApiKeys.LIST_GROUPS);
+  }
+
   /** Run N of a scenario sends each request in the Nth version of its API, or in the last one. */
-  private void runScenarios() throws InterruptedException {
+  private void runScenarios(List<KafkaScenario> concurrentScenarios) throws InterruptedException {
     List<Callable<Void>> tasks = new ArrayList<>();
-    for (KafkaScenario scenario : scenarios) {
+    for (KafkaScenario scenario : concurrentScenarios) {
       int lastRunIndex =
           scenario.getRequests().stream()
               .filter(request -> request.minVersion() < servedApis.get(request.api()).maxVersion())
@@ -179,7 +189,7 @@ class KafkaDifferentialIT {
     }
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {
-      runs = executor.invokeAll(tasks);
+      runs.addAll(executor.invokeAll(tasks));
     } finally {
       executor.shutdownNow();
     }
