@@ -17,11 +17,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that a restore or a recovery has separated meet again. */
 class ConflictingHistoryTest {
@@ -188,6 +194,34 @@ class ConflictingHistoryTest {
 
     assertThat(lateNodes).noneMatch(SimulatedNode::isAlive);
     assertThat(restoredNodes).allMatch(SimulatedNode::isServing);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "isolated-late-brokers-acknowledge-writes: a restore looks like a controller outage")
+  void isolatedBrokersThatMissedTheRestoreAcknowledgeNothing() {
+    int groupId = cluster.getMetadata().getTopic("outcomes").groupIds()[0];
+    SimulatedNode leader = cluster.findLeader(groupId);
+    List<SimulatedNode> lateNodes = cluster.getHosts(groupId);
+    List<SimulatedNode> restoredNodes =
+        cluster.nodes.stream().filter(node -> !lateNodes.contains(node)).toList();
+    lateNodes.forEach(scenario.simulation.monitor::excludeNode);
+    scenario.network.partitionHosts(
+        lateNodes.stream().map(SimulatedNode::getHost).toList(),
+        restoredNodes.stream().map(SimulatedNode::getHost).toList());
+    backup.replaceDisks(restoredNodes);
+    startNodes(restoredNodes);
+
+    Errors error =
+        new BlockingKafkaClient(scenario, /* isJava= */ true)
+            .callNode(
+                leader,
+                KafkaRequests.createProduce(
+                    null,
+                    new TopicPartition("outcomes", 0),
+                    MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))));
+
+    assertThat(error).isNotEqualTo(Errors.NONE);
   }
 
   @Test

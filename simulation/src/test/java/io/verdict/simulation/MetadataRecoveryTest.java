@@ -13,6 +13,7 @@ import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
+import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -269,6 +270,50 @@ class MetadataRecoveryTest {
     scenario.runFor(Duration.ofSeconds(5));
     assertThat(broker.findReplica(groupId)).isNull();
     assertThat(getMetadata().getTopic("__recovered-1")).isNull();
+  }
+
+  @Test
+  void continuesPartitionWhoseUnknownBrokerReturnsBetweenTwoRuns() throws IOException {
+    int groupId = returnUnknownBrokerAfterInterruptedRun();
+
+    assertThat(recoverCluster().lostPartitions()).isEmpty();
+
+    assertThat(scenario.cluster.findLeader(groupId)).as("leader").isNotNull();
+    assertThat(getGroupId("single")).isEqualTo(groupId);
+    commitRecords("single");
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  /** The command decided to recreate the partition just before its broker returned. */
+  @Test
+  void keepsReplicaThatReturnsJustBeforeItsRecreation() {
+    int groupId = returnUnknownBrokerAfterInterruptedRun();
+
+    waitFor(openAdmin().performOperationAsync(new RecreatePartitions(List.of(groupId))));
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(getGroupId("__recovered-1")).isEqualTo(groupId);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+  }
+
+  /** Returns the group id of a partition that moved to that broker in the lost interval. */
+  private int returnUnknownBrokerAfterInterruptedRun() {
+    int groupId = createTopicWithRecords("single", 1);
+    SimulatedNode unknownBroker = registerBrokerInLostInterval();
+    waitFor(
+        openAdmin()
+            .performOperationAsync(
+                new ReassignPartition("single", 0, new int[] {unknownBroker.getNodeId()})));
+    scenario.runFor(Duration.ofSeconds(10));
+    loseControllerMajority();
+    SimulatedNode knownBroker = scenario.cluster.brokers.get(4);
+    unknownBroker.killProcess();
+    knownBroker.killProcess();
+    assertThatThrownBy(() -> createProcedure().recoverCluster())
+        .hasMessageContaining("waits for brokers");
+    restartNodes(List.of(knownBroker));
+    restartNodes(List.of(unknownBroker));
+    return groupId;
   }
 
   @ParameterizedTest

@@ -3,6 +3,8 @@ package io.verdict.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.KeyStatus;
+import io.verdict.client.Outcome;
+import io.verdict.client.Unknown;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.health.ClusterSurvey;
 import io.verdict.server.health.Diagnosis;
@@ -70,6 +72,24 @@ class SecondClusterTest {
     scenario.runFor(Duration.ofSeconds(10));
 
     assertThat(state.getNow(null)).isNotEqualTo(KeyState.CLOSED);
+  }
+
+  @Test
+  void commitsNoKeyAgainWhileEveryBrokerIsDown() {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    clients.commitNewKey(clients.openProducer(null), "order");
+    clients.killProcess();
+    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+    startEmptyControllers();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    OutcomeClients laterClients = new OutcomeClients(scenario);
+    var producer = laterClients.openProducer(null);
+    Outcome outcome =
+        laterClients.waitFor(producer.commitTransactionAsync(producer.beginTransaction("order")));
+
+    assertThat(outcome).isInstanceOf(Unknown.class);
   }
 
   private void startEmptyControllers() {

@@ -27,6 +27,12 @@ final class InventoryCollector {
     answers.put(broker.nodeId(), new Answer(broker, replicas));
   }
 
+  /** Makes {@link #collectInventory} ask every broker again. */
+  void discardAnswers() {
+    answers.clear();
+    askedConnections.clear();
+  }
+
   /** Returns the run of a broker that has answered. */
   long getIncarnationId(int nodeId) {
     return requireNonNull(answers.get(nodeId)).broker.incarnationId();

@@ -12,6 +12,7 @@ import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ final class PartitionRecreation {
   static List<Change> createChanges(ClusterMetadata metadata, Set<Integer> lostGroupIds) {
     List<Change> changes = new ArrayList<>();
     PartitionChanges partitions = new PartitionChanges();
+    UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
     int nextGroupId = metadata.getNextGroupId();
     for (TopicMetadata topic : metadata.getTopics()) {
       if (Arrays.stream(topic.groupIds()).noneMatch(lostGroupIds::contains)) {
@@ -38,6 +40,8 @@ final class PartitionRecreation {
       for (int index = 0; index < groupIds.length; index++) {
         PartitionMetadata partition = requireNonNull(metadata.getPartition(groupIds[index]));
         if (lostGroupIds.contains(partition.groupId())) {
+          // A replica may have returned since the caller found none.
+          unlocated.addGroup(partition.groupId());
           groupIds[index] = nextGroupId++;
           foundPartition(metadata, partition, groupIds[index], partitions);
         } else {
@@ -52,6 +56,9 @@ final class PartitionRecreation {
     }
     changes.addAll(partitions.toChanges());
     changes.add(new SetNextGroupId(nextGroupId));
+    if (metadata.getClusterVersion() >= Versions.V3) {
+      changes.add(unlocated.createChange());
+    }
     return changes;
   }
 

@@ -1,9 +1,5 @@
 package io.verdict.server.controller;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
@@ -11,18 +7,17 @@ import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
-import io.verdict.protocol.metadata.MetadataDelta.SetUnlocatedGroups;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 
 /** Corrects recovered metadata by the replicas that the brokers hold. It deletes none of them. */
 public final class RecoveryPlanner {
@@ -30,9 +25,6 @@ public final class RecoveryPlanner {
 
   /** Exceeds the group ids that only a broker outside the inventory, or only a client, has seen. */
   static final int SKIPPED_GROUP_ID_COUNT = 100_000;
-
-  /** The same for a partition's leader epochs. */
-  static final int SKIPPED_EPOCH_COUNT = 10_000;
 
   private final ClusterMetadata metadata;
   private final ReplicaInventory inventory;
@@ -56,21 +48,8 @@ public final class RecoveryPlanner {
   }
 
   List<Change> planChanges(UUID recoveredTopicId) {
-    List<Change> changes = new ArrayList<>();
-    for (PartitionMetadata partition : metadata.getPartitions()) {
-      int groupId = partition.groupId();
-      if (inventory.hasMoved(partition)) {
-        placePartition(
-            groupId, getMemberIds(groupId), getMemberIds(groupId), partition.leaderEpoch());
-      } else {
-        placePartition(
-            groupId,
-            partition.replicaNodeIds(),
-            partition.targetNodeIds(),
-            partition.leaderEpoch());
-      }
-    }
-    changes.addAll(adoptUnknownPartitions(recoveredTopicId));
+    metadata.getPartitions().forEach(this::correctPlacement);
+    List<Change> changes = new ArrayList<>(adoptUnknownPartitions(recoveredTopicId));
     changes.addAll(partitions.toChanges());
     int unusedGroupId =
         inventory.getGroupIds().stream()
@@ -79,26 +58,46 @@ public final class RecoveryPlanner {
     int nextGroupId = IntMath.saturatedAdd(unusedGroupId, SKIPPED_GROUP_ID_COUNT);
     changes.add(new SetNextGroupId(nextGroupId));
     if (metadata.getClusterVersion() >= Versions.V3) {
-      RangeSet<Integer> groupIds = getUnlocatedGroupIds();
-      groupIds.add(Range.closedOpen(metadata.getNextGroupId(), nextGroupId));
+      UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
+      unlocated.addRange(metadata.getNextGroupId(), nextGroupId);
       for (PartitionMetadata partition : metadata.getPartitions()) {
         if (inventory.listSurvivors(partition.groupId()).isEmpty()) {
-          groupIds.add(createRange(partition.groupId()));
+          unlocated.addGroup(partition.groupId());
         } else {
-          groupIds.remove(createRange(partition.groupId()));
+          unlocated.removeGroup(partition.groupId());
         }
       }
-      changes.add(createUnlocatedChange(groupIds));
+      inventory.listUnknownPartitions(metadata).forEach(unlocated::removeGroup);
+      changes.add(unlocated.createChange());
     }
     return changes;
   }
 
-  /** Gives a topic to the unknown partitions of brokers that returned after a recovery. */
+  /** Places the partitions of brokers that returned after a recovery. */
   List<Change> planAdoption(UUID recoveredTopicId) {
+    UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
+    for (int groupId : inventory.listUnplacedPartitions(metadata)) {
+      unlocated.removeGroup(groupId);
+      PartitionMetadata partition = metadata.getPartition(groupId);
+      if (partition != null) {
+        correctPlacement(partition);
+      }
+    }
     List<Change> changes = new ArrayList<>(adoptUnknownPartitions(recoveredTopicId));
     changes.addAll(partitions.toChanges());
-    changes.add(createUnlocatedChange(getUnlocatedGroupIds()));
+    changes.add(unlocated.createChange());
     return changes;
+  }
+
+  private void correctPlacement(PartitionMetadata partition) {
+    int groupId = partition.groupId();
+    if (inventory.hasMoved(partition)) {
+      placePartition(
+          groupId, getMemberIds(groupId), getMemberIds(groupId), partition.leaderEpoch());
+    } else {
+      placePartition(
+          groupId, partition.replicaNodeIds(), partition.targetNodeIds(), partition.leaderEpoch());
+    }
   }
 
   private List<Change> adoptUnknownPartitions(UUID topicId) {
@@ -116,26 +115,6 @@ public final class RecoveryPlanner {
                 getRecoveredTopicName(metadata),
                 unknownIds,
                 Map.of("retention.ms", Long.toString(TopicConfig.UNLIMITED)))));
-  }
-
-  private RangeSet<Integer> getUnlocatedGroupIds() {
-    RangeSet<Integer> groupIds = TreeRangeSet.create();
-    Lists.partition(metadata.getUnlocatedGroupBounds(), 2)
-        .forEach(bounds -> groupIds.add(Range.closedOpen(bounds.get(0), bounds.get(1))));
-    return groupIds;
-  }
-
-  /** Omits the adopted partitions from {@code groupIds}. */
-  private Change createUnlocatedChange(RangeSet<Integer> groupIds) {
-    inventory.listUnknownPartitions(metadata).forEach(id -> groupIds.remove(createRange(id)));
-    return new SetUnlocatedGroups(
-        groupIds.asRanges().stream()
-            .flatMap(range -> Stream.of(range.lowerEndpoint(), range.upperEndpoint()))
-            .toList());
-  }
-
-  private static Range<Integer> createRange(int groupId) {
-    return Range.closedOpen(groupId, groupId + 1);
   }
 
   /**
@@ -157,7 +136,7 @@ public final class RecoveryPlanner {
         groupId,
         leaderId,
         incarnationIds.applyAsLong(leaderId),
-        Math.toIntExact(maxTerm + SKIPPED_EPOCH_COUNT));
+        Math.toIntExact(maxTerm + Limits.SKIPPED_EPOCH_COUNT));
   }
 
   private int[] getMemberIds(int groupId) {

@@ -1,15 +1,18 @@
 package io.verdict.server.controller;
 
+import com.google.common.primitives.Ints;
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
-import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the partitions that a {@link MetadataRecovery} missed, because no survivor knew their
@@ -18,22 +21,22 @@ import java.util.stream.Stream;
 final class ReplicaAdopter {
   private static final ThrottledLog WAITS = new ThrottledLog(ReplicaAdopter.class);
 
+  private static final long MAX_ANSWER_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final InventoryCollector collector;
-  private final RandomGenerator random;
+  private long collectionStartNanos;
 
-  ReplicaAdopter(ClusterMetadata metadata, BrokerLiveness liveness, RandomGenerator random) {
+  ReplicaAdopter(EventLoop loop, ClusterMetadata metadata, BrokerLiveness liveness) {
+    this.loop = loop;
     this.metadata = metadata;
-    this.random = random;
     collector = new InventoryCollector(liveness);
+    collectionStartNanos = loop.getActiveNanos();
   }
 
   void recordReplicas(NodeIdentity broker, ReplicaList list) {
-    collector.recordReplicas(
-        broker,
-        list.replicas().stream()
-            .filter(replica -> metadata.isGroupUnlocated(replica.groupId()))
-            .toList());
+    collector.recordReplicas(broker, list.replicas());
   }
 
   List<Change> planChanges() {
@@ -41,24 +44,37 @@ final class ReplicaAdopter {
       return List.of();
     }
     ReplicaInventory inventory = collector.collectInventory();
-    for (int groupId : inventory.listUnknownPartitions(metadata)) {
-      // A member that has not answered may have a longer log, with other members.
-      List<Integer> missingIds =
-          Stream.concat(
-                  inventory.getMemberIds(groupId).stream(),
-                  inventory.listSurvivors(groupId).stream().map(StoredReplica::nodeId))
-              .filter(nodeId -> !inventory.hasNode(nodeId) || metadata.getBroker(nodeId) == null)
-              .distinct()
-              .toList();
+    List<Integer> groupIds = inventory.listUnplacedPartitions(metadata);
+    if (!groupIds.isEmpty()
+        && loop.getActiveNanos() - collectionStartNanos > MAX_ANSWER_AGE_NANOS) {
+      // A replica may have grown, or have been deleted, since its broker answered.
+      collectionStartNanos = loop.getActiveNanos();
+      collector.discardAnswers();
+      return List.of();
+    }
+    for (int groupId : groupIds) {
+      List<Integer> missingIds = listMissingBrokers(inventory, groupId);
       if (!missingIds.isEmpty()) {
         WAITS.logEvent(
             () -> "The recovery of group %d waits for brokers %s".formatted(groupId, missingIds));
         inventory.removeGroup(groupId);
       }
     }
-    return inventory.listUnknownPartitions(metadata).isEmpty()
+    return inventory.listUnplacedPartitions(metadata).isEmpty()
         ? List.of()
         : new RecoveryPlanner(metadata, inventory, collector::getIncarnationId)
-            .planAdoption(new UUID(random.nextLong(), random.nextLong()));
+            .planAdoption(new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()));
+  }
+
+  /** A broker that has not answered may have a longer log, with other members. */
+  private List<Integer> listMissingBrokers(ReplicaInventory inventory, int groupId) {
+    Set<Integer> nodeIds = new TreeSet<>(inventory.getMemberIds(groupId));
+    inventory.listSurvivors(groupId).forEach(replica -> nodeIds.add(replica.nodeId()));
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    if (partition != null) {
+      nodeIds.addAll(Ints.asList(partition.replicaNodeIds()));
+    }
+    nodeIds.removeIf(nodeId -> inventory.hasNode(nodeId) && metadata.getBroker(nodeId) != null);
+    return List.copyOf(nodeIds);
   }
 }

@@ -95,4 +95,20 @@ public final class ReplicaInventory {
             groupId -> getReplicas(groupId).stream().anyMatch(replica -> replica.lastIndex() > 0))
         .toList();
   }
+
+  /** Returns the unlocated groups that have entries on a broker outside their placement, if any. */
+  List<Integer> listUnplacedPartitions(ClusterMetadata metadata) {
+    return getGroupIds().stream()
+        .filter(metadata::isGroupUnlocated)
+        .filter(
+            groupId ->
+                getReplicas(groupId).stream()
+                    .anyMatch(replica -> replica.lastIndex() > 0 && !isPlaced(metadata, replica)))
+        .toList();
+  }
+
+  private static boolean isPlaced(ClusterMetadata metadata, StoredReplica replica) {
+    PartitionMetadata partition = metadata.getPartition(replica.groupId());
+    return partition != null && NodeIds.contains(partition.replicaNodeIds(), replica.nodeId());
+  }
 }

@@ -157,8 +157,14 @@ final class KeyManager {
    * Controllers that all lack their disks found a second cluster if every broker is down. A key
    * names no cluster, so only a broker that joins shows that no earlier one has committed it.
    */
-  private boolean hasEverHadBroker() {
-    return !metadata.getBrokers().isEmpty() || metadata.getNextGroupId() > GroupIds.FIRST_PARTITION;
+  boolean canReportUnusedKey() {
+    if (!config.expectsBrokers()
+        || !metadata.getBrokers().isEmpty()
+        || metadata.getNextGroupId() > GroupIds.FIRST_PARTITION) {
+      return true;
+    }
+    BROKER_WAITS.logEvent(() -> "No key is reported as unused until the first broker has joined");
+    return false;
   }
 
   private void answerRequest(
@@ -175,8 +181,7 @@ final class KeyManager {
               !request.hasCreationTime() && error == ErrorCode.OUTCOME_LOST
                   ? ErrorCode.UNKNOWN_PRODUCER
                   : error));
-    } else if (record == null && config.expectsBrokers() && !hasEverHadBroker()) {
-      BROKER_WAITS.logEvent(() -> "No key is reported as unused until the first broker has joined");
+    } else if (record == null && !canReportUnusedKey()) {
       connection.send(createRefusal(request.requestId(), ErrorCode.NO_QUORUM));
     } else if (!request.resolve()) {
       connection.send(createStatus(request.requestId(), record));

@@ -109,6 +109,11 @@ final class TransactionDecider {
     ErrorCode error = log.getAdmissionError();
     if (error != ErrorCode.NONE) {
       responder.sendUndecided(request, error);
+    } else if (request.idempotencyKey() != null
+        && request.participantGroupIds().length == 0
+        && !keys.canReportUnusedKey()) {
+      // A participant proves that a broker has joined, also while this node's metadata lags.
+      responder.sendUndecided(request, ErrorCode.NO_QUORUM);
     } else if (commitQueue.admitRequest(request)) {
       commitQueue.onCommitStarted();
       startDecision(request);
