@@ -8,4 +8,4 @@
 
 **Cost.** Two fields of [`GroupStates`](bug-false-healthy-during-election.md).
 
-**Tests.** `ClusterSurveyTest.reportsNodesWithDifferentControllers` and `reportsNodeThatDoesNotHearALeader`.
+**Tests.** `ClusterSurveyTest.reportsNodesWithDifferentControllers` and `reportsNodeThatDoesNotHearALeader`; with real nodes, `ControllerReplacementIT.healthNamesABrokerWithAnOutdatedControllerList`.

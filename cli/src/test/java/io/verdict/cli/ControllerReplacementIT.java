@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.verdict.cli.TestCluster.CommandResult;
+import io.verdict.client.ClusterStatus;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,27 +63,72 @@ class ControllerReplacementIT {
     }
   }
 
+  @Test
+  void healthNamesABrokerWithAnOutdatedControllerList() throws IOException {
+    try (FaultFixture fixture = FaultFixture.startCluster(3, Map.of());
+        VerdictAdmin admin = fixture.cluster().openAdmin()) {
+      LocalNode broker = fixture.getNode(6);
+      restartWithControllers(broker, formatControllers(fixture, 9, reserveAddress()));
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                moveOnlyShardsToController3(fixture, admin.describeCluster());
+                CommandResult health = fixture.cluster().runClientCommand("health");
+                assertThat(health.output())
+                    .contains(
+                        "nodes [1, 2, 3, 4, 5] list [1, 2, 3]; nodes [6] list [1, 2, 9]",
+                        "Node 6 at " + broker.config().listener() + " does not hear the leaders");
+                assertThat(health.exitCode()).isNotZero();
+              });
+    }
+  }
+
+  /** Takes one step. A broker that cannot reach the metadata leader has a different problem. */
+  private static void moveOnlyShardsToController3(FaultFixture fixture, ClusterStatus status) {
+    List<Integer> leaderIds =
+        status.shardLeaders().stream().map(ClusterStatus.Leader::nodeId).toList();
+    if (status.metadataLeader().nodeId() == 3) {
+      fixture.injectFault("depose target=3");
+    } else if (status.hasQuorum() && !leaderIds.contains(3)) {
+      fixture.injectFault("depose target=" + leaderIds.get(0));
+    }
+  }
+
+  private static String reserveAddress() throws IOException {
+    return "127.0.0.1:" + FreePorts.reserveRange(1);
+  }
+
+  /** Returns the list in which {@code nodeId} at {@code address} replaces controller 3. */
+  private static String formatControllers(FaultFixture fixture, int nodeId, String address) {
+    return "1@%s,2@%s,%d@%s"
+        .formatted(
+            fixture.getNode(1).config().listener(),
+            fixture.getNode(2).config().listener(),
+            nodeId,
+            address);
+  }
+
+  private static void restartWithControllers(LocalNode node, String controllers)
+      throws IOException {
+    updateSettings(node, Map.of("controllers", controllers));
+    node.findProcess().orElseThrow().destroy();
+    node.waitForExit();
+    node.startProcess();
+    node.waitUntilListening();
+  }
+
   /** Discards controller 3, and restarts each other node with the new list of controllers. */
   private static LocalNode configureReplacement(FaultFixture fixture, int newNodeId)
       throws IOException {
-    String address = "127.0.0.1:" + FreePorts.reserveRange(1);
-    String controllers =
-        "1@%s,2@%s,%d@%s"
-            .formatted(
-                fixture.getNode(1).config().listener(),
-                fixture.getNode(2).config().listener(),
-                newNodeId,
-                address);
+    String address = reserveAddress();
+    String controllers = formatControllers(fixture, newNodeId, address);
     LocalNode replaced = fixture.getNode(3);
     replaced.killProcess();
     MoreFiles.deleteRecursively(replaced.getDataDirectory());
     for (int nodeId : List.of(1, 2, 4, 5, 6)) {
-      LocalNode node = fixture.getNode(nodeId);
-      updateSettings(node, Map.of("controllers", controllers));
-      node.findProcess().orElseThrow().destroy();
-      node.waitForExit();
-      node.startProcess();
-      node.waitUntilListening();
+      restartWithControllers(fixture.getNode(nodeId), controllers);
     }
     updateSettings(
         replaced,

@@ -17,11 +17,14 @@ import io.verdict.server.node.ServerProcess;
 import io.verdict.server.node.Settings;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -344,6 +347,77 @@ class HttpIT {
           .lines()
           .findFirst()
           .orElseThrow();
+    }
+  }
+
+  @Test
+  void leavesFileDescriptorsForFilesAndNativeClients() throws Exception {
+    int descriptorLimit = 1_024;
+    int basePort = FreePorts.reserveRange(LocalCluster.Layout.getPortCount(1, 0));
+    List<Socket> sockets = new ArrayList<>();
+    try (TestCluster limited =
+        TestCluster.createCluster(1, 0, basePort, Map.of("event.loop.count", "1"))) {
+      LocalNode node = limited.processes().getNode(1);
+      Process process = startWithDescriptorLimit(node, descriptorLimit);
+      try {
+        await().atMost(Duration.ofMinutes(2)).until(() -> isHealthy(limited));
+        Address listener = Objects.requireNonNull(node.readHttpListener());
+        await().ignoreExceptions().until(() -> openServedSocket(listener, sockets));
+        int servedCount = 1;
+        while (servedCount < descriptorLimit && openServedSocket(listener, sockets)) {
+          servedCount++;
+        }
+
+        // The node's connections to itself count too.
+        assertThat(servedCount).isBetween(descriptorLimit / 2, descriptorLimit * 13 / 16);
+        await().atMost(Duration.ofMinutes(2)).until(() -> isHealthy(limited));
+      } finally {
+        process.destroyForcibly().waitFor();
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+    }
+  }
+
+  private static Process startWithDescriptorLimit(LocalNode node, int descriptorLimit)
+      throws IOException {
+    return new ProcessBuilder(
+            "sh",
+            "-c",
+            "ulimit -n " + descriptorLimit + " && exec \"$@\"",
+            "sh",
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + node.directory().resolve(LocalNode.JVM_OPTIONS_FILE),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Verdict.class.getName(),
+            "server",
+            "--config",
+            node.directory().resolve(LocalNode.CONFIG_FILE).toString())
+        .redirectErrorStream(true)
+        .redirectOutput(node.getLogFile().toFile())
+        .start();
+  }
+
+  private static boolean isHealthy(TestCluster target) {
+    return target.runClientCommand("health").exitCode() == ExitCode.SUCCESS;
+  }
+
+  /** Adds a connection to {@code sockets}, and returns whether the node answers a request on it. */
+  private static boolean openServedSocket(Address listener, List<Socket> sockets)
+      throws IOException {
+    Socket socket = new Socket(listener.host(), listener.port());
+    sockets.add(socket);
+    socket.setSoTimeout(20_000);
+    try {
+      socket
+          .getOutputStream()
+          .write(
+              "GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      return socket.getInputStream().read() >= 0;
+    } catch (SocketException | SocketTimeoutException refused) {
+      return false;
     }
   }
 }
