@@ -7,5 +7,8 @@
 - **Cost:** [committed records wait for space](bug-deferred-copies-exhaust-disk-reserve.md) sooner.
 - **Test:** `DeferralTest.copiesLeaveAFollowerWithLessSpaceAbleToServeAFailover`.
 - **Open:** a leader knows only whether a follower is full. One with far less space still refuses copies, and a quorum that needs it waits for space.
-  Stopping for any full follower would bring back [the deadlock](bug-deferred-commit-deadlocks-full-disk.md), and reporting free bytes needs a new message.
   `DeferralTest.copiesLeaveAFollowerWithFarLessSpaceAbleToServeAFailover` is expected to fail.
+- **Attempt:** followers reported whether their own budget admits a copy, and the leader copied only while every reachable voter did. That test passed. But one
+  follower with 10 MiB then stopped a delivery for which the other two replicas had 300 MiB each, which is [the deadlock](bug-deferred-commit-deadlocks-full-disk.md) without a second fault.
+  Copies that a follower cannot store either wait for it or leave it behind, as ordinary writes do, so this was dropped.
+  `DeferralTest.copiesAreDeliveredWithoutAFollowerThatCannotStoreThem` fails with it.

@@ -413,6 +413,13 @@ class DeferralTest {
   }
 
   @Test
+  void copiesAreDeliveredWithoutAFollowerThatCannotStoreThem() {
+    commitDeferredTransactionsOnFullDisks(nodeId -> nodeId == 2 ? 10 << 20 : 300 << 20);
+
+    assertThat(fixture.getLeader().getLastStableOffset()).isEqualTo(121);
+  }
+
+  @Test
   void copiesLeaveAFollowerWithLessSpaceAbleToServeAFailover() {
     checkFailoverAfterCopies(/* followerUsableBytes= */ 32 << 20);
   }
