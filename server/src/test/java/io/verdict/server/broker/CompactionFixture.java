@@ -76,7 +76,7 @@ final class CompactionFixture {
   }
 
   /** One large record exceeds the fixture's limit on the WAL. */
-  private void waitForCheckpoints() {
+  void waitForCheckpoints() {
     cluster.runForMillis(20);
     cluster.runUntil(() -> cluster.getLeader().getReplica().getAppendError() == ErrorCode.NONE);
   }
