@@ -201,3 +201,27 @@ tests:
           - exp_labels: {job: verdict, instance: n1, severity: warning}
             exp_annotations:
               summary: Idempotency keys will fill the controller's disk within 14 days.
+  - interval: 1m
+    input_series:
+      - series: 'verdict_problem{job="verdict",instance="n1",kind="SECOND_CLUSTER"}'
+        values: 0x10 1x20
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VerdictSecondCluster}
+      - eval_time: 25m
+        alertname: VerdictSecondCluster
+        exp_alerts:
+          - exp_labels: {job: verdict, severity: critical}
+            exp_annotations:
+              summary: The controllers have no broker, and reject nodes of another cluster.
+  - interval: 1m
+    input_series:
+      - series: 'verdict_problem{job="verdict",instance="n1",kind="UNACKNOWLEDGED_LOSS"}'
+        values: 0x10 1x20
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VerdictUnacknowledgedLoss}
+      - eval_time: 25m
+        alertname: VerdictUnacknowledgedLoss
+        exp_alerts:
+          - exp_labels: {job: verdict, severity: critical}
+            exp_annotations:
+              summary: Keys without a creation time are refused until the loss is acknowledged.

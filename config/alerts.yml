@@ -32,6 +32,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The node sees no quorum for a shard or the metadata log.
+      - alert: VerdictSecondCluster
+        expr: max by (job) (verdict_problem{kind="SECOND_CLUSTER"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The controllers have no broker, and reject nodes of another cluster.
+      - alert: VerdictUnacknowledgedLoss
+        expr: max by (job) (verdict_problem{kind="UNACKNOWLEDGED_LOSS"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Keys without a creation time are refused until the loss is acknowledged.
       - alert: VerdictPartitionsOffline
         expr: min by (job) (verdict_offline_partitions) > 0
         for: 30s

@@ -9,12 +9,17 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>bin/verdict</include>
+        <include>cli/src/test/kafka-scenarios/README.md</include>
         <include>config/**</include>
         <include>docs/**</include>
+        <include>examples/checkout/README.md</include>
         <include>examples/http/**</include>
+        <include>examples/python/**</include>
+        <include>journal/**</include>
         <include>workloads/**</include>
       </includes>
     </fileSet>
