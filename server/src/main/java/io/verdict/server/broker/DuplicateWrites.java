@@ -58,7 +58,12 @@ final class DuplicateWrites {
                 .callback()
                 .onComplete(
                     ErrorCode.NONE,
-                    isLatest ? state.lastBaseOffset() : WriteCallback.UNKNOWN_OFFSET);
+                    isLatest
+                        ? state.lastBaseOffset()
+                        : partition
+                            .getState()
+                            .earlierBatches
+                            .findBaseOffset(request.getProducerId(), state.epoch(), endSequence));
           } else {
             request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
           }

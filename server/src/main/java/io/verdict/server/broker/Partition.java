@@ -385,6 +385,9 @@ public final class Partition {
       if (context.supportsVersion(Versions.V2)) {
         state.enableSnapshotVersion2();
       }
+      if (context.supportsVersion(Versions.V3)) {
+        state.enableEarlierBatchStorage();
+      }
       return state.createSnapshot();
     }
 
@@ -405,7 +408,11 @@ public final class Partition {
 
     @Override
     public Replayer createReplayer(byte[] snapshot) {
-      return new PartitionReplayer(snapshot);
+      var replayer = new PartitionReplayer(snapshot);
+      if (context.supportsVersion(Versions.V3)) {
+        replayer.enableEarlierBatchStorage();
+      }
+      return replayer;
     }
 
     @Override

@@ -77,12 +77,17 @@ sealed interface PartitionSnapshot {
   }
 
   /**
-   * The format of a partition with skipped offsets, or with consumer offsets of native producers.
+   * The format of a partition with skipped offsets, consumer offsets of native producers, or
+   * several batches of an idempotent producer.
    *
    * @param nativeOffsetIds the transactions whose writes are {@link WriteKind#KEYED_NATIVE}
    */
   @Tag(4)
-  record Version4(Version3 previous, List<OffsetGaps.Gap> gaps, List<TransactionId> nativeOffsetIds)
+  record Version4(
+      Version3 previous,
+      List<OffsetGaps.Gap> gaps,
+      List<TransactionId> nativeOffsetIds,
+      List<EarlierBatches.History> earlierBatches)
       implements PartitionSnapshot {
     @Override
     public Version1 base() {
@@ -96,6 +101,10 @@ sealed interface PartitionSnapshot {
   }
 
   default List<OffsetGaps.Gap> gaps() {
+    return List.of();
+  }
+
+  default List<EarlierBatches.History> earlierBatches() {
     return List.of();
   }
 
