@@ -75,7 +75,7 @@ Each row is one run, without a history check. Other load on the machine varied g
 | 10 | 0.2.0 | 130,502 | 24,764 | 23,792 | 2,404 | 19.1 s |
 | 10 | after | 128,152 | 38,276 | 14,728 | 306 | 8.1 s |
 
-**Cost:** one message of wire version 3, and `OVERLOADED` refusals after a stall of 2 s under load, instead of 4 s.
+**Cost:** one message of wire version 3, and at first [needless refusals after a stall](bug-stalled-partition-refuses-unrelated-producer.md).
 **Test:** `commitsEveryAdmittedCallOfManyProducersDuringElections`, which failed before.
 
 ## Open

@@ -4,10 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.message.RaftMessage;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
+import io.verdict.testkit.history.Event.Result;
+import io.verdict.testkit.simulator.DiskOperation;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -16,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard that gets more work than it can do. All time is simulated. */
@@ -44,6 +50,54 @@ class ControllerOverloadTest {
   @ExpectedToFail("election-collapse: calls are admitted until a broker reports the backlog")
   void commitsEveryAdmittedCallAfterASuddenLossOfMostCapacity() {
     assertAnswersDuringElections(1_400, 20, COMMITTED, OVERLOADED);
+  }
+
+  @Test
+  void stalledPartitionRefusesNoProducerOfOtherPartitions() {
+    Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
+    SimulatedProducer stalledProducer = scenario.openProducer();
+    SimulatedProducer otherProducer = scenario.openProducer();
+    var targets = scenario.simulation.workload.listPermanentPartitions().subList(0, 2);
+    int stalledGroupId =
+        scenario
+            .cluster
+            .getMetadata()
+            .getTopic(targets.get(1).topic())
+            .groupIds()[targets.get(1).partition()];
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof RaftMessage.Append append && append.groupId() == stalledGroupId
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+
+    for (int index = 0; index < 300; index++) {
+      scenario.startCheckout(stalledProducer, createScript(targets));
+      scenario.runFor(ofMillis(10));
+    }
+
+    for (int index = 0; index < 5; index++) {
+      var attempt = scenario.startCheckout(otherProducer, createScript(targets.subList(0, 1)));
+      scenario.runFor(ofMillis(200));
+      assertThat(attempt.getProducerResult()).isEqualTo(Result.COMMITTED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150})
+  void threeSecondHandoverRefusesNothing(int messageCostMicros) {
+    Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
+    List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(4).toList();
+    setMessageCost(scenario, messageCostMicros);
+    List<CheckoutAttempt> attempts = offerCheckouts(scenario, producers);
+
+    for (SimulatedNode controller : scenario.cluster.controllers) {
+      controller.disk.stallOperation(DiskOperation.SYNC, ELECTION_INTERVAL);
+    }
+    attempts.addAll(offerCheckouts(scenario, producers));
+    scenario.deposeLeaders();
+    attempts.addAll(offerCheckouts(scenario, producers));
+
+    assertAnswers(scenario, attempts, COMMITTED);
   }
 
   @Test
@@ -79,25 +133,41 @@ class ControllerOverloadTest {
     assertThat(resolutions).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
-  /** Offers 500 checkouts of three votes per second. */
   private static void assertAnswersDuringElections(
       int messageCostMicros, int producerCount, String... expectedAnswers) {
     Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
     List<SimulatedProducer> producers =
         Stream.generate(scenario::openProducer).limit(producerCount).toList();
-    var targets = scenario.simulation.workload.listPermanentPartitions().subList(0, 3);
-    var script =
-        new CheckoutAttempt.Script(Api.COMMIT_RECORDS, Intent.COMMIT, targets, 0, Duration.ZERO);
     setMessageCost(scenario, messageCostMicros);
     scenario.network.setDelay(Duration.ZERO, ofMillis(50));
+
     List<CheckoutAttempt> attempts = new ArrayList<>();
     for (int election = 0; election < 4; election++) {
-      for (int index = 0; index < ELECTION_INTERVAL.dividedBy(CHECKOUT_INTERVAL); index++) {
-        attempts.add(scenario.startCheckout(producers.get(index % producerCount), script));
-        scenario.runFor(CHECKOUT_INTERVAL);
-      }
+      attempts.addAll(offerCheckouts(scenario, producers));
       scenario.deposeLeaders();
     }
+
+    assertAnswers(scenario, attempts, expectedAnswers);
+  }
+
+  /** Offers 500 checkouts of three votes per second, for {@link #ELECTION_INTERVAL}. */
+  private static List<CheckoutAttempt> offerCheckouts(
+      Scenario scenario, List<SimulatedProducer> producers) {
+    var script = createScript(scenario.simulation.workload.listPermanentPartitions().subList(0, 3));
+    List<CheckoutAttempt> attempts = new ArrayList<>();
+    for (int index = 0; index < ELECTION_INTERVAL.dividedBy(CHECKOUT_INTERVAL); index++) {
+      attempts.add(scenario.startCheckout(producers.get(index % producers.size()), script));
+      scenario.runFor(CHECKOUT_INTERVAL);
+    }
+    return attempts;
+  }
+
+  private static CheckoutAttempt.Script createScript(List<CheckoutAttempt.Target> targets) {
+    return new CheckoutAttempt.Script(Api.COMMIT_RECORDS, Intent.COMMIT, targets, 0, Duration.ZERO);
+  }
+
+  private static void assertAnswers(
+      Scenario scenario, List<CheckoutAttempt> attempts, String... expectedAnswers) {
     scenario.waitUntil(
         ofSeconds(10), () -> attempts.stream().noneMatch(CheckoutAttempt::isPending));
     scenario.waitUntil(ofSeconds(15), () -> !hasOpenTransactions(scenario));

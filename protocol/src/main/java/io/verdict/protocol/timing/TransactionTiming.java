@@ -31,12 +31,9 @@ public record TransactionTiming(Timing timing) {
     return 2 * timing.getDurableResponseNanos();
   }
 
-  /**
-   * Returns the age of undecided votes at which their shard may be overloaded. Without a report of
-   * congestion it exceeds a failover.
-   */
-  public long getMaxVoteAgeNanos(boolean isCongested) {
-    return (isCongested ? 2 : 4) * timing.getDurableResponseNanos();
+  /** Returns the age of undecided votes at which a congested shard may be overloaded. */
+  public long getMaxVoteAgeNanos() {
+    return 2 * timing.getDurableResponseNanos();
   }
 
   /** Returns the time in which an overloaded shard should be able to decide its backlog. */

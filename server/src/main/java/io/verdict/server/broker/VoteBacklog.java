@@ -29,13 +29,18 @@ final class VoteBacklog {
     maxAgeTicks = Math.max(maxAgeTicks, ageTicks);
   }
 
-  /** Ends the sample of a tick, which lasts one round trip. */
+  /**
+   * Ends the sample of a tick, which lasts one round trip.
+   *
+   * @param isCongested whether the shard's leader lacks CPU. Otherwise old votes prove no overload,
+   *     since they also wait for a failover or for the votes of a stalled partition.
+   */
   void completeTick(TransactionTiming timing, boolean isCongested) {
     long tickNanos = timing.timing().getRoundTripNanos();
     decisionsPerTick += (decidedCount - decisionsPerTick) / RATE_TICK_COUNT;
     long ageNanos = maxAgeTicks * tickNanos;
     pauseNanos = 0;
-    if (pendingCount >= MIN_VOTE_COUNT && ageNanos >= timing.getMaxVoteAgeNanos(isCongested)) {
+    if (isCongested && pendingCount >= MIN_VOTE_COUNT && ageNanos >= timing.getMaxVoteAgeNanos()) {
       double drainNanos = pendingCount / decisionsPerTick * (double) tickNanos;
       // The age bounds the estimate for a shard that has decided nothing recently.
       pauseNanos =
