@@ -13,12 +13,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -28,6 +30,8 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -148,6 +152,38 @@ class KafkaRedirectionTest {
     scenario.runFor(ofSeconds(3));
     var response = (MetadataResponse) requestMetadata(leader).awaitResponse(ofMillis(100));
     assertThat(response.brokersById()).containsKey(follower.getNodeId());
+  }
+
+  @Test
+  void listedBrokersListEveryTransactionalIdWhileOneIsHidden() {
+    List<String> transactionalIds =
+        IntStream.range(0, 48).mapToObj(index -> "job-" + index).toList();
+    var client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    transactionalIds.forEach(client::initializeProducer);
+    SimulatedNode pausedBroker = scenario.cluster.brokers.get(0);
+    pausedBroker.getProcess().pause();
+    scenario.runFor(ofMillis(600));
+    pausedBroker.getProcess().resume();
+    scenario.runFor(ofSeconds(2));
+    var metadata = (MetadataResponse) requestMetadata(pausedBroker).awaitResponse(ofSeconds(1));
+    assertThat(scenario.cluster.getMetadata().getBroker(pausedBroker.getNodeId()).alive()).isTrue();
+    assertThat(metadata.brokersById()).doesNotContainKey(pausedBroker.getNodeId());
+
+    var request =
+        new ListTransactionsRequest.Builder(new ListTransactionsRequestData()).build((short) 0);
+    assertThat(
+            scenario.cluster.brokers.stream()
+                .filter(node -> metadata.brokersById().containsKey(node.getNodeId()))
+                .map(node -> new Exchange(node, request))
+                .toList()
+                .stream()
+                .map(exchange -> exchange.awaitResponse(ofSeconds(3)))
+                .flatMap(
+                    response ->
+                        ((ListTransactionsResponse) response).data().transactionStates().stream())
+                .map(state -> state.transactionalId())
+                .filter(id -> id.startsWith("job-")))
+        .containsExactlyInAnyOrderElementsOf(transactionalIds);
   }
 
   @Test

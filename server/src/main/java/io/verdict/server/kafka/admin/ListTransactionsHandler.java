@@ -3,13 +3,13 @@ package io.verdict.server.kafka.admin;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescription;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
-import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.metadata.Reachability;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,8 +20,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the transactional ids with an open epoch. A client merges the lists of all live brokers, so
- * the shards are divided among them.
+ * Lists the transactional ids with an open epoch. A client merges the lists of all brokers that a
+ * Metadata response names, so the shards are divided among them.
  */
 final class ListTransactionsHandler implements ApiHandler<ListTransactionsRequestData> {
   private final KafkaLoop loop;
@@ -32,6 +32,25 @@ final class ListTransactionsHandler implements ApiHandler<ListTransactionsReques
 
   @Override
   public void handleRequest(KafkaRequest request, ListTransactionsRequestData data) {
+    List<Integer> brokerIds = Reachability.listReachableBrokers(loop.getMetadata());
+    // A lagging broker would divide the shards among other brokers than the client has asked.
+    loop.getContext()
+        .cluster()
+        .confirmMetadata(
+            isConfirmed -> {
+              if (isConfirmed
+                  && brokerIds.equals(Reachability.listReachableBrokers(loop.getMetadata()))) {
+                listTransactions(request, data, brokerIds);
+              } else {
+                request.sendResponse(
+                    new ListTransactionsResponseData()
+                        .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
+              }
+            });
+  }
+
+  private void listTransactions(
+      KafkaRequest request, ListTransactionsRequestData data, List<Integer> brokerIds) {
     ListTransactionsResponseData response = new ListTransactionsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     Set<String> states = new HashSet<>(data.stateFilters());
@@ -44,12 +63,6 @@ final class ListTransactionsHandler implements ApiHandler<ListTransactionsReques
                     || states.contains(DescribeTransactionsHandler.getStateName(producer)))
                 && (producerIds.isEmpty()
                     || producerIds.contains(producer.latestTransaction().producerId()));
-    List<Integer> brokerIds =
-        loop.getMetadata().getBrokers().stream()
-            .filter(BrokerMetadata::alive)
-            .map(BrokerMetadata::nodeId)
-            .sorted()
-            .toList();
     int brokerIndex = brokerIds.indexOf(loop.getContext().identity().nodeId());
     for (int shard = brokerIndex;
         shard >= 0 && shard < loop.shards.getShardCount();

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  *     metadata could wait until its request timeout
  * @param cutOffGroupIds partitions that may have a leader which this node cannot hear of
  */
-record Reachability(
+public record Reachability(
     ClusterMetadata metadata, Set<Integer> hiddenBrokerIds, Set<Integer> cutOffGroupIds) {
   /**
    * Sends a response that names brokers. A node that is cut off then closes the connection: a
@@ -59,6 +59,16 @@ record Reachability(
       }
     }
     pending.completePart();
+  }
+
+  /** Returns the ids of the brokers that a node with a quorum names, in ascending order. */
+  public static List<Integer> listReachableBrokers(ClusterMetadata metadata) {
+    Reachability reachability = new Reachability(metadata, listHiddenBrokers(metadata), Set.of());
+    return metadata.getBrokers().stream()
+        .map(BrokerMetadata::nodeId)
+        .filter(reachability::isReachable)
+        .sorted()
+        .toList();
   }
 
   boolean isCutOff() {
