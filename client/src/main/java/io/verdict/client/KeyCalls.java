@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 record KeyCalls(AdminSession session, Clock clock) {
   static final String VERSION_ERROR =
       "A key's creation time needs cluster version 2; upgrade every node first";
+
+  /** Less than any restore takes, and than the key horizon's allowance for delays. */
+  private static final long MAX_AGE_ERROR_MILLIS = 1_000;
 
   void resolveHandle(Call<FinalOutcome> call, KeyHandle handle) {
     if (handle.hasCreationTime()) {
@@ -56,7 +60,6 @@ record KeyCalls(AdminSession session, Clock clock) {
   }
 
   void queryKey(Call<KeyStatus> call, String key, @Nullable Instant creationTime, boolean resolve) {
-    Consumer<Message> onResponse = response -> convertStatus(call, key, response, call::complete);
     if (creationTime == null) {
       sendRequest(
           call,
@@ -65,7 +68,7 @@ record KeyCalls(AdminSession session, Clock clock) {
               resolve
                   ? new ResolveKey(requestId, key, ResolveKey.NO_HANDLE)
                   : new LookupKey(requestId, key),
-          onResponse);
+          response -> convertStatus(call, key, response, call::complete));
       return;
     }
     call.runWithMetadata(
@@ -73,12 +76,39 @@ record KeyCalls(AdminSession session, Clock clock) {
           if (!isUpgraded()) {
             throw new VerdictException(ErrorCode.INVALID_REQUEST, VERSION_ERROR);
           }
-          long ageMillis = KeyAge.computeAgeMillis(creationTime, clock);
-          sendRequest(
+          sendDatedQuery(call, key, creationTime, resolve, 0);
+        });
+  }
+
+  /**
+   * The key ages while its request is delayed or resent, so a late negative answer with a limited
+   * coverage is asked for again. The repetition adds {@code marginMillis} to the age, and may take
+   * that much longer.
+   */
+  private void sendDatedQuery(
+      Call<KeyStatus> call, String key, Instant creationTime, boolean resolve, long marginMillis) {
+    long sendNanos = clock.getMonotonicNanos();
+    long ageMillis =
+        Math.min(KeyAge.computeAgeMillis(creationTime, clock), Long.MAX_VALUE - marginMillis)
+            + marginMillis;
+    sendRequest(
+        call,
+        key,
+        requestId -> new QueryDatedKey(requestId, key, ageMillis, resolve),
+        response -> {
+          long delayMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - sendNanos);
+          long maxDelayMillis = marginMillis + MAX_AGE_ERROR_MILLIS;
+          convertStatus(
               call,
               key,
-              requestId -> new QueryDatedKey(requestId, key, ageMillis, resolve),
-              onResponse);
+              response,
+              status -> {
+                if (status.coverage().isComplete() || delayMillis <= maxDelayMillis) {
+                  call.complete(status);
+                } else {
+                  sendDatedQuery(call, key, creationTime, resolve, marginMillis + maxDelayMillis);
+                }
+              });
         });
   }
 

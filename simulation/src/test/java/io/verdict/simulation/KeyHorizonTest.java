@@ -1,22 +1,31 @@
 package io.verdict.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.within;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.KeyCoverage;
+import io.verdict.client.KeyStatus;
+import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.testkit.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the public clients say about a key whose commit has expired. */
 class KeyHorizonTest {
@@ -87,5 +96,32 @@ class KeyHorizonTest {
       assertThat(coverage.horizon())
           .isCloseTo(clients.getNow().minus(RETENTION), within(1, ChronoUnit.SECONDS));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedQueryDoesNotDenyAnExpiredCommit(boolean resolves) {
+    SimulatedProcess process = scenario.context.simulator.startProcess("auditor", 1);
+    Map<String, Object> config = scenario.cluster.createClientConfig();
+    config.put("default.api.timeout.ms", 600_000);
+    VerdictAdmin admin = VerdictAdmin.open(config, process.getLoops().get(0));
+    Instant keyTime = clients.getNow();
+    clients.commitNewKey(producer, "delayed");
+    clients.waitFor(admin.lookupKeyAsync("delayed", keyTime));
+
+    scenario.network.isolateHost("auditor");
+    CompletableFuture<KeyStatus> status =
+        resolves
+            ? admin.resolveKeyAsync("delayed", keyTime)
+            : admin.lookupKeyAsync("delayed", keyTime);
+    scenario.runFor(Duration.ofMinutes(3));
+    scenario.network.healLinks();
+    scenario.waitUntil(Duration.ofSeconds(30), status::isDone);
+
+    assertThat(catchThrowable(status::join))
+        .cause()
+        .isInstanceOfSatisfying(
+            VerdictException.class,
+            failure -> assertThat(failure.getErrorCode()).isEqualTo(ErrorCode.EXPIRED));
   }
 }
