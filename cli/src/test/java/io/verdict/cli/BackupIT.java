@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static io.verdict.cli.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +14,9 @@ import io.verdict.cli.TestCluster.CommandResult;
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.net.Address;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +114,30 @@ class BackupIT {
         .contains("kept", "later")
         .doesNotContain("lost");
     assertThat(cluster.runClientCommand("audit").exitCode()).isZero();
+  }
+
+  @Test
+  void httpServiceDoesNotContactTheBrokersOfTheBackup() throws Exception {
+    cluster.processes().stopCluster();
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(createBackup(nodeId).exitCode()).isZero();
+    }
+    MoreFiles.deleteRecursively(getDataDirectory(1));
+    assertThat(restoreNode(1).exitCode()).isZero();
+    Address brokerAddress = cluster.processes().getNode(2).config().advertisedListener();
+
+    try (ServerSocket originalBroker =
+        new ServerSocket(brokerAddress.port(), 0, InetAddress.getByName(brokerAddress.host()))) {
+      cluster.processes().getNode(1).startProcess();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> http.getPath("/v1/cluster").statusCode() == 200);
+      http.commitRecord("trial", "'topic': 'orders', 'value': 'order'");
+
+      originalBroker.setSoTimeout(1_000);
+      assertThatThrownBy(originalBroker::accept).isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   @Test

@@ -164,6 +164,7 @@ final class AdminSession implements ConnectionHandler, ClusterView.Listener {
             config.getBootstrapAddresses(),
             this,
             ClusterClient.Role.CLIENT);
+    cluster.excludeBrokers(config.getBrokerExclusion()::isExcluded);
     cluster.addListener(this);
     retries = RetryScheduler.followCluster(loop, cluster, config.createBackoff(RESEND_RATE));
     requests = new RequestTable<>(retries, (request, cause) -> sendRequest(request));

@@ -79,11 +79,17 @@ final class ClientConfig {
   private final Map<String, Object> values;
   private final List<Address> bootstrapAddresses;
   private final @Nullable Credentials credentials;
+  private BrokerExclusion brokerExclusion = broker -> false;
 
   /** Throws {@link IllegalArgumentException} for an unknown, repeated or invalid property. */
   ClientConfig(Map<?, ?> source) {
     for (Map.Entry<?, ?> entry : InheritedProperties.includeDefaults(source).entrySet()) {
       String name = String.valueOf(entry.getKey()).strip().toLowerCase(Locale.ROOT);
+      if (name.equals(BrokerExclusion.PROPERTY_NAME)
+          && entry.getValue() instanceof BrokerExclusion exclusion) {
+        brokerExclusion = exclusion;
+        continue;
+      }
       boolean isForSerializer = SerializerProperties.isSerializerProperty(name);
       if (!DEFINITION.names().contains(name)
           && !Credentials.isSecurityProperty(name)
@@ -118,6 +124,10 @@ final class ClientConfig {
   /** Returns null for PLAINTEXT. */
   @Nullable Credentials getCredentials() {
     return credentials;
+  }
+
+  BrokerExclusion getBrokerExclusion() {
+    return brokerExclusion;
   }
 
   List<Address> getBootstrapAddresses() {

@@ -18,6 +18,7 @@ import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
 import io.verdict.protocol.message.HealthMessage.CallReport;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Address;
@@ -64,6 +65,7 @@ final class GatewayClient implements GatewayPool.Owner {
   final RunWitness runWitness;
 
   private final EventLoop loop;
+  private final BrokerExclusion brokerExclusion;
   private final MetadataFollower follower = new MetadataFollower();
   private final GatewayPool pool;
   private final EventLoop.Timer timer;
@@ -81,6 +83,7 @@ final class GatewayClient implements GatewayPool.Owner {
   GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
     this.loop = loop;
     this.listener = listener;
+    brokerExclusion = config.getBrokerExclusion();
     maxLeaderConnections = config.getLong("max.leader.connections");
     retries =
         new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
@@ -103,6 +106,11 @@ final class GatewayClient implements GatewayPool.Owner {
   @Override
   public ClusterMetadata getMetadata() {
     return follower.getImage();
+  }
+
+  @Override
+  public boolean isBrokerExcluded(BrokerMetadata broker) {
+    return brokerExclusion.isExcluded(broker);
   }
 
   ClientTiming getTiming() {

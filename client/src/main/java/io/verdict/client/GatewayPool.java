@@ -54,6 +54,8 @@ final class GatewayPool {
 
     ClusterMetadata getMetadata();
 
+    boolean isBrokerExcluded(BrokerMetadata broker);
+
     /** As {@link io.verdict.protocol.cluster.MetadataFollower#startSubscription}. */
     long startSubscription(boolean hasOtherSource);
 
@@ -248,6 +250,7 @@ final class GatewayPool {
     candidates.removeIf(
         broker ->
             !metadata.isInService(broker.nodeId())
+                || owner.isBrokerExcluded(broker)
                 || attempts.stream().anyMatch(attempt -> attempt.address.equals(broker.address())));
     BrokerMetadata current =
         active != null && active.isPreferred() ? metadata.getBroker(active.nodeId) : null;

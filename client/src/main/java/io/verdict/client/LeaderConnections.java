@@ -71,7 +71,7 @@ final class LeaderConnections {
       link.connection.close();
     }
     BrokerMetadata broker = metadata.getBroker(partition.leaderId());
-    if (broker != null && broker.alive()) {
+    if (broker != null && broker.alive() && !view.isBrokerExcluded(broker)) {
       links.put(key, new Link(broker, getLoopIndex(partition)));
     }
     return null;

@@ -33,10 +33,10 @@ final class CommitApi {
   private final ObservedNode node;
   private final AccessControl access;
   private final PartitionChecker partitions;
-  private final Map<String, String> producerProperties;
+  private final Map<String, Object> producerProperties;
   private @Nullable CompletableFuture<VerdictProducer<byte[], byte[]>> producer;
 
-  CommitApi(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
+  CommitApi(ObservedNode node, AccessControl access, Map<String, Object> clientProperties) {
     this.node = node;
     this.access = access;
     partitions = new PartitionChecker(node::queryMetadata);

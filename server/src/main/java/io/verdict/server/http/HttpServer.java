@@ -75,7 +75,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
       ObservedNode node,
       @Nullable NodeAuthenticator authenticator,
       List<String> hostNames,
-      Map<String, String> clientProperties,
+      Map<String, Object> clientProperties,
       ClientLimits clientLimits)
       throws IOException {
     Router router =

@@ -34,7 +34,7 @@ final class Router {
           "/openapi.yaml",
           Response.readResource("openapi.yaml", "application/yaml"));
 
-  Router(ObservedNode node, AccessControl access, Map<String, String> clientProperties) {
+  Router(ObservedNode node, AccessControl access, Map<String, Object> clientProperties) {
     admin = Suppliers.memoize(() -> openAdmin(clientProperties));
     commits = new CommitApi(node, access, clientProperties);
     this.node = node;
@@ -100,7 +100,7 @@ final class Router {
     return new OutcomeApi(node, access, admin, node.readClock(request));
   }
 
-  private static VerdictAdmin openAdmin(Map<String, String> clientProperties) {
+  private static VerdictAdmin openAdmin(Map<String, Object> clientProperties) {
     try {
       return VerdictAdmin.open(clientProperties);
     } catch (RuntimeException failure) {

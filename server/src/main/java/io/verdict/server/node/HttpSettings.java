@@ -1,6 +1,7 @@
 package io.verdict.server.node;
 
 import com.google.common.base.Splitter;
+import io.verdict.client.BrokerExclusion;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.netty.ClientLimits;
 import io.verdict.server.http.HttpServer;
@@ -8,6 +9,7 @@ import io.verdict.server.http.ObservedNode;
 import io.verdict.server.security.NodeAuthenticator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -43,7 +45,8 @@ public final class HttpSettings {
         .split(security.settings().getText(Setting.HTTP_ALLOWED_HOSTS))
         .forEach(hostNames::add);
 
-    Map<String, String> clientProperties = security.createClientProperties();
+    Map<String, Object> clientProperties = new HashMap<>(security.createClientProperties());
+    clientProperties.put(BrokerExclusion.PROPERTY_NAME, (BrokerExclusion) node::isBrokerExcluded);
     clientProperties.put(
         "bootstrap.servers",
         config.controllers().stream()

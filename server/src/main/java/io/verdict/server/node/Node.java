@@ -4,6 +4,7 @@ import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.Founding;
 import io.verdict.protocol.message.TunnelMessage;
+import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
@@ -141,6 +142,11 @@ public final class Node {
     return directory.getStorage();
   }
 
+  /** The original cluster may still run at the addresses that a backup has registered. */
+  boolean isBrokerExcluded(BrokerMetadata registered) {
+    return directory.isExcludedRun(registered.incarnationId());
+  }
+
   /** Records that the process is about to exit. It blocks. */
   void markStopped() throws IOException {
     directory.markStopped();
@@ -238,8 +244,7 @@ public final class Node {
     MessageDispatcher dispatcher = new MessageDispatcher();
     ClusterClient cluster =
         ClusterClient.startNodeView(loop, description, dispatcher, config.timing());
-    // The original cluster may still run at the addresses that a backup has registered.
-    cluster.excludeBrokers(registered -> directory.isExcludedRun(registered.incarnationId()));
+    cluster.excludeBrokers(this::isBrokerExcluded);
     Authorizer authorizer =
         new Authorizer(accessPolicy, cluster.getMetadata(), cluster::isMetadataCaughtUp);
     if (accessPolicy.enforced()) {
