@@ -4,16 +4,23 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.testkit.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of gateway must not look like the loss of the producer, whenever it happens. */
 class GatewayChangeTest {
@@ -57,5 +64,53 @@ class GatewayChangeTest {
 
   private static ProducerRecord<byte[], byte[]> createRecord(String topic) {
     return new ProducerRecord<>(topic, 0, null, Topics.createValue(0, 0, 0));
+  }
+
+  @Test
+  void resumedGatewayForwardsNoCommitThatOutlivedItsTimeout() {
+    assertDelayedCommitAborts(/* pauses= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("timed-out-transaction-commits: a commit request has no deadline")
+  void commitThatTheNetworkDelayedBeyondItsTimeoutAborts() {
+    assertDelayedCommitAborts(/* pauses= */ false);
+  }
+
+  private void assertDelayedCommitAborts(boolean pauses) {
+    Scenario scenario = Scenario.startCluster(3, 6, 1);
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          gatewayHost = message instanceof Forward ? target : gatewayHost;
+          return 0;
+        });
+    SimulatedProcess process = scenario.context.simulator.startProcess("crashing", 1);
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    Map<String, Object> config = scenario.cluster.createClientConfig();
+    config.put("transaction.timeout.ms", 5_000);
+    VerdictProducer<String, String> producer =
+        clients.waitFor(
+            VerdictProducer.openAsync(
+                config, new StringSerializer(), new StringSerializer(), process.getLoops().get(0)));
+    scenario.runFor(ofSeconds(3));
+    clients.commitNewKey(producer, "first");
+    Transaction delayed = producer.beginTransaction();
+    producer.sendRecord(delayed, new ProducerRecord<>("outcomes", "delayed"));
+    String host = gatewayHost;
+    if (pauses) {
+      scenario.cluster.nodes.stream()
+          .filter(node -> node.getHost().equals(host))
+          .forEach(node -> node.getProcess().pauseFor(ofSeconds(30)));
+    } else {
+      scenario.network.setSendDelay("crashing", ofSeconds(30));
+    }
+    var unused = producer.commitTransactionAsync(delayed);
+    scenario.runFor(ofMillis(5));
+    process.kill();
+
+    scenario.runFor(ofSeconds(40));
+
+    assertThat(clients.resolveHandle(delayed.getHandle())).isInstanceOf(Aborted.class);
   }
 }

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +48,16 @@ public final class Gateway implements ClusterView.Listener {
   /** Above the largest write, and leaves room for an envelope. */
   public static final int MAX_NESTED_BYTES = Network.MAX_MESSAGE_BYTES / 2;
 
+  /** Well within the 15 s by which a transaction may outlive its timeout. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final class Producer {
     final Connection connection;
     final ClientIdentity identity;
     long probeNanos;
+
+    /** The loop's total pause at this producer's latest message. */
+    long pausedNanos;
 
     /** False for a standby connection, which no leader knows. */
     boolean hasForwarded;
@@ -130,6 +137,7 @@ public final class Gateway implements ClusterView.Listener {
       cluster.pollControllers();
     }
     Producer producer = new Producer(connection, loop.getRandom().nextLong());
+    producer.pausedNanos = getPausedNanos();
     producers.put(connection, producer);
     producersByClientId.put(producer.identity.clientId(), producer);
     connection.send(new Description(requireNonNull(cluster.getDescription())));
@@ -178,6 +186,9 @@ public final class Gateway implements ClusterView.Listener {
   /** Returns the sender, or closes its connection and returns null. */
   private @Nullable Producer admitMessage(Connection connection, byte[] message, int groupCount) {
     Producer producer = producers.get(connection);
+    if (producer != null && closeAfterPause(producer)) {
+      return null;
+    }
     String defect;
     if (producer == null) {
       defect = "AttachProducer must precede a message to forward";
@@ -194,6 +205,25 @@ public final class Gateway implements ClusterView.Listener {
     return null;
   }
 
+  /**
+   * Returns true, and closes the connection, if its next message may have waited out a long pause
+   * of this loop. Its transaction may have timed out meanwhile. A producer that still runs resends.
+   */
+  private boolean closeAfterPause(Producer producer) {
+    long previousPausedNanos = producer.pausedNanos;
+    producer.pausedNanos = getPausedNanos();
+    if (producer.pausedNanos - previousPausedNanos <= MAX_PAUSE_NANOS) {
+      return false;
+    }
+    removeConnection(producer.connection, /* hasMoved= */ true);
+    producer.connection.close();
+    return true;
+  }
+
+  private long getPausedNanos() {
+    return loop.getMonotonicNanos() - loop.getActiveNanos();
+  }
+
   private void relayResponse(ClientResponse response) {
     Producer producer = producersByClientId.get(response.clientId());
     if (producer != null) {
@@ -205,7 +235,7 @@ public final class Gateway implements ClusterView.Listener {
 
   private void answerProbe(Connection connection, ProbeGateway probe) {
     Producer producer = producers.get(connection);
-    if (producer != null) {
+    if (producer != null && !closeAfterPause(producer)) {
       producer.probeNanos = probe.requestNanos();
       connection.send(
           new GatewayStatus(
