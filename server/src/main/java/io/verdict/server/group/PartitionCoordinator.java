@@ -135,7 +135,7 @@ final class PartitionCoordinator {
     log.replayRecords(
         (offset, transactionId, record) -> {
           clock.restoreTime(record);
-          OffsetOrigins.rewindOutdatedOffset(record, topics);
+          OffsetOrigins.restoreOffset(record, topics);
           SubscriptionPatterns.expireMatches(record);
           applyRecord(offset, transactionId, record);
           if (record.key() instanceof OffsetCommitKey key
@@ -449,11 +449,12 @@ final class PartitionCoordinator {
     snapshots.idempotentCreateSnapshot(epoch);
     try {
       result = operation.generateRecords(groups);
-      result.records().forEach(record -> OffsetOrigins.addOrigin(record, topics));
+      records =
+          result.records().stream().map(record -> OffsetOrigins.addOrigin(record, topics)).toList();
       records =
           transactionId == null
-              ? retention.addDepartureTime(result.records())
-              : transactions.removeDuplicates(transactionId, result.records());
+              ? retention.addDepartureTime(records)
+              : transactions.removeDuplicates(transactionId, records);
       batches = log.encodeBatches(records, result.isAtomic(), context.loop().getWallClockMillis());
     } catch (RuntimeException e) {
       if (Errors.forException(e) == Errors.UNKNOWN_SERVER_ERROR) {
