@@ -245,13 +245,17 @@ final class MembershipHandler {
     }
   }
 
-  /** Delays the response to a heartbeat that adds a fencing to the checkpoint or removes one. */
-  private static <T> Reply<T> storeFencing(
+  /**
+   * Delays the response to a heartbeat that adds a fencing or a departure to the checkpoint, or
+   * removes a fencing.
+   */
+  private <T> Reply<T> storeFencing(
       PartitionCoordinator coordinator, ConsumerGroupHeartbeatRequestData data, Reply<T> reply) {
     boolean wasFenced = coordinator.getOwnership().awaitsRejoin(data);
+    boolean isTrackedDeparture = data.memberEpoch() < 0 && request.getConnection().isJavaClient();
     return new Reply<>(
         response -> {
-          if (wasFenced || coordinator.getOwnership().awaitsRejoin(data)) {
+          if (wasFenced || isTrackedDeparture || coordinator.getOwnership().awaitsRejoin(data)) {
             coordinator.sendAfterCheckpoint(response, reply);
           } else {
             reply.sendResult(response);

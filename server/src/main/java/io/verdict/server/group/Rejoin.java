@@ -55,7 +55,10 @@ final class Rejoin {
   /** The stored form of the per-partition state. The tag is the format version. */
   sealed interface Progress {
     @Tag(1)
-    record Version1(List<PartitionKey> checkedPartitions, List<FetchedOffset> fetchedOffsets)
+    record Version1(
+        List<PartitionKey> checkedPartitions,
+        List<FetchedOffset> fetchedOffsets,
+        @Nullable TransactionId refusedTransactionId)
         implements Progress {}
   }
 
@@ -104,13 +107,15 @@ final class Rejoin {
             List.copyOf(checkedPartitions),
             fetchedOffsets.entrySet().stream()
                 .map(fetched -> new FetchedOffset(fetched.getKey(), fetched.getValue()))
-                .toList()));
+                .toList(),
+            refusedTransactionId));
   }
 
   void restoreProgress(byte[] encoded) {
     if (encoded.length > 0) {
       var progress = (Progress.Version1) CODEC.decode(encoded);
       checkedPartitions.addAll(progress.checkedPartitions());
+      refusedTransactionId = progress.refusedTransactionId();
       for (FetchedOffset fetched : progress.fetchedOffsets()) {
         fetchedOffsets.put(fetched.partition(), fetched.offset());
       }

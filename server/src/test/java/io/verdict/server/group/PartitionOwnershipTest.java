@@ -161,6 +161,31 @@ class PartitionOwnershipTest {
   }
 
   @Test
+  void refusesRetryOfRefusedTransactionAtNextCoordinator() {
+    Member member = rejoinAfterSessionTimeout();
+    assertThat(fixture.sendOffset(transaction, member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesDepartedMemberThatFetchesEarlyAtNextCoordinator() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+    fixture.failOverCoordinator();
+    Member owner = joinGroup("owner");
+    Member slow = joinGroup("slow");
+    fetchOffset(slow);
+    sendHeartbeat(createHeartbeat(owner).setMemberEpoch(-1));
+    slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
+
+    assertThat(commitOffset(slow, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
   void acceptsFetchedPartitionAtNextCoordinator() {
     Member member = rejoinAfterSessionTimeout();
     fetchOffset(member);
