@@ -74,6 +74,22 @@ class LossDeclarationTest {
   }
 
   @Test
+  void abortedKeyHandleDoesNotResolveAsALaterCommit() throws IOException {
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes();
+    Handle handle = clients.createKeyHandle("order");
+    assertThat(clients.resolveHandle(handle)).isInstanceOf(Aborted.class);
+    restoreNodes(backup);
+    clients.acknowledgeLoss(clients.getLoss());
+
+    clients.commitNewKey(clients.openProducer(null), "order");
+
+    clients.assertError(clients.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST);
+    assertThat(clients.resolveHandle(clients.createKeyHandle("order")))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
   void latestTransactionIsLostUntilItsIdOpensAgain() throws IOException {
     clients.commitNewKey(clients.openProducer("checkout"), "kept");
     restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));

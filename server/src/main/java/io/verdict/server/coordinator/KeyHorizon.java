@@ -60,9 +60,16 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
   /**
    * Returns why {@code record} is no answer for a key handle with {@code logTimeMillis}, or NONE.
    */
-  ErrorCode getHandleError(@Nullable KeyRecord record, long logTimeMillis) {
+  ErrorCode getHandleError(
+      @Nullable KeyRecord record, long logTimeMillis, boolean hasCreationTime) {
     if (record instanceof KeyRecord.Committed) {
-      return ErrorCode.NONE;
+      // A handle from before a loss may have had another answer than a commit after that loss.
+      // One with a creation time understates its log time by the age of its producer's.
+      Timeline.Loss loss = findPrecedingLoss(record);
+      long allowanceMillis = hasCreationTime ? MAX_DELAY_ALLOWANCE_MILLIS : 0;
+      return loss != null && logTimeMillis < loss.gapEndMillis() - allowanceMillis
+          ? ErrorCode.OUTCOME_LOST
+          : ErrorCode.NONE;
     }
     if (mayHaveLostCommit(record, logTimeMillis)) {
       return ErrorCode.OUTCOME_LOST;

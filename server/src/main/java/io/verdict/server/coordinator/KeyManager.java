@@ -150,7 +150,7 @@ final class KeyManager {
     }
     return request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
         ? horizon.getAgeError(record, request.ageMillis())
-        : horizon.getHandleError(record, request.handleLogTimeMillis());
+        : horizon.getHandleError(record, request.handleLogTimeMillis(), request.hasCreationTime());
   }
 
   /**
