@@ -1,6 +1,6 @@
 // Moves the odd partitions to the leader of the even ones, and twice sends a record to each partition.
 // Prints each round's result and its count of stored records, for ExternalClientsIT.
-// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call|during-small-call
+// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call|during-idempotent-call|during-small-call
 const library = `${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`;
 const { Kafka, logLevel } = require(library);
 const { connect } = require("node:net");
@@ -8,7 +8,7 @@ const { setTimeout: sleep } = require("node:timers/promises");
 
 const [servers, mode] = process.argv.slice(2);
 const topic = `kafkajs-${mode}`;
-const partitions = mode === "during-call" ? [0, 1, 2, 3] : [0, 1];
+const partitions = ["during-call", "during-idempotent-call"].includes(mode) ? [0, 1, 2, 3] : [0, 1];
 const movesDuringCall = mode.startsWith("during-");
 const config = { brokers: servers.split(","), logLevel: logLevel.NOTHING };
 const kafka = new Kafka(config);
@@ -52,7 +52,7 @@ async function sendAfterLeaderChange() {
   const socketFactory = ({ host, port, onConnect }) => socketsByPort.set(port, connect({ host, port }, onConnect)).get(port);
   // The backoff lets the response of the other broker arrive before the retry.
   const producer = new Kafka({ ...config, socketFactory }).producer(
-    mode === "no-retries" ? { retry: { retries: 0 } } : { idempotent: true, retry: { initialRetryTime: 3000 } },
+    mode === "no-retries" ? { retry: { retries: 0 } } : { idempotent: mode !== "during-call", retry: { initialRetryTime: 3000 } },
   );
   const messages = partitions.map((partition) => ({ partition, value: "order" }));
   await producer.connect();

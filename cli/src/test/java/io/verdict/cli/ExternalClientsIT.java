@@ -230,6 +230,15 @@ class ExternalClientsIT {
     assertThat(sendAfterLeaderChange("during-small-call")).doesNotContain("resolved, 1 stored");
   }
 
+  /** After a rejection, kafkajs would reuse the sequences of the call's stored batches. */
+  @Test
+  void kafkajsGetsNoRejectionOfAnIdempotentCall() throws Exception {
+    assertThat(sendAfterLeaderChange("during-idempotent-call"))
+        .hasSize(2)
+        .allMatch(line -> line.startsWith("resolved"))
+        .endsWith("resolved, 4 stored");
+  }
+
   private static List<String> sendAfterLeaderChange(String mode) throws Exception {
     return getLines(runScript(List.of("node"), "/kafkajs_leader_change.js", servers + " " + mode));
   }

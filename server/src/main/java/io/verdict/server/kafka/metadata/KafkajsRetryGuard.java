@@ -12,8 +12,8 @@ import org.apache.kafka.common.message.MetadataRequestData;
  * Prevents most retries in which kafkajs drops records. Its retry of a call skips each broker that
  * has acknowledged its part, even if that broker has since become the leader of the failed part. So
  * after a change of leader, a broker acknowledges nothing until the client has refreshed its
- * metadata. If it has acknowledged already, it fails that refresh, and with it the call. See
- * journal/bug-kafkajs-retry-drops-moved-partition.md.
+ * metadata. If it has acknowledged already, it fails a plain producer's refresh, and with it the
+ * call. See journal/bug-kafkajs-retry-drops-moved-partition.md.
  */
 public final class KafkajsRetryGuard {
   private static final int PRODUCE_VERSION = 7;
@@ -38,7 +38,11 @@ public final class KafkajsRetryGuard {
     /** No change follows the initial value. */
     long lastProduceNanos = Long.MAX_VALUE;
 
-    /** Without this evidence every call may have one partition, and its retry is then safe. */
+    /**
+     * Without this evidence every call may have one partition, and its retry is then safe. It stays
+     * false for an idempotent producer, whose calls must not fail: kafkajs would reuse the
+     * sequences of their stored batches, and those partitions would refuse all its later ones.
+     */
     boolean hasMultiPartitionCalls;
 
     boolean wasRedirected;
@@ -51,12 +55,13 @@ public final class KafkajsRetryGuard {
   }
 
   /** Records a Produce request for {@code partitionCount} partitions of {@code topicNames}. */
-  public Admission admitProduce(KafkaRequest request, List<String> topicNames, int partitionCount) {
+  public Admission admitProduce(
+      KafkaRequest request, List<String> topicNames, int partitionCount, boolean isIdempotent) {
     ConnectionState state = getState(request);
     long previousNanos = state.lastProduceNanos;
     state.lastProduceNanos = context.loop().getMonotonicNanos();
     state.hasFailedRefresh = false;
-    state.hasMultiPartitionCalls |= partitionCount > 1;
+    state.hasMultiPartitionCalls |= partitionCount > 1 && !isIdempotent;
     if (state.hasMultiPartitionCalls) {
       return changes.getLastAppointmentNanos() >= previousNanos
               || hasChangeSince(previousNanos, topicNames, changes::getLastChangeNanos)

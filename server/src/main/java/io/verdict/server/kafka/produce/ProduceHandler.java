@@ -154,12 +154,14 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     }
     List<PartitionProduceData> partitions =
         data.topicData().stream().flatMap(topic -> topic.partitionData().stream()).toList();
-    return partitions.isEmpty() || !RecordBatches.hasProducerEpoch(copyBatch(partitions.get(0)))
+    byte[] batch = partitions.isEmpty() ? new byte[0] : copyBatch(partitions.get(0));
+    return !RecordBatches.hasProducerEpoch(batch)
         ? Admission.ACCEPT
         : retryGuard.admitProduce(
             request,
             data.topicData().stream().map(TopicProduceData::name).toList(),
-            partitions.size());
+            partitions.size(),
+            /* isIdempotent= */ RecordBatches.getProducerId(batch) >= 0);
   }
 
   /** Returns the answer to a batch. A gap behind a batch in doubt closes when that is retried. */
