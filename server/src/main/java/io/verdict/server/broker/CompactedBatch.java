@@ -28,6 +28,7 @@ record CompactedBatch(
     byte[] digest,
     byte[] records) {
   private static final int DIGEST_BYTES = 16;
+  private static final int TEXT_CHUNK_BYTES = 1 << 10;
 
   /** The contents of a chunk, in offset order. */
   record Sequence(List<CompactedBatch> batches) {
@@ -47,12 +48,37 @@ record CompactedBatch(
           hasher.putInt(record.getHeaderCount());
           record.visitHeaders(
               (encodedKey, value) -> {
-                String key = Utils.utf8(encodedKey);
-                hasher.putInt(key.length()).putUnencodedChars(key);
+                hashText(hasher, encodedKey);
                 hashField(hasher, value);
               });
         });
     return Arrays.copyOf(hasher.hash().asBytes(), DIGEST_BYTES);
+  }
+
+  /** Hashes the length and the characters of UTF-8 {@code text}, without decoding it at once. */
+  private static void hashText(Hasher hasher, ByteBuffer text) {
+    int startPosition = text.position();
+    int charCount = 0;
+    while (text.hasRemaining()) {
+      charCount += decodeChunk(text).length();
+    }
+    hasher.putInt(charCount);
+    text.position(startPosition);
+    while (text.hasRemaining()) {
+      hasher.putUnencodedChars(decodeChunk(text));
+    }
+  }
+
+  /** Never ends within a character, which has at most three continuation bytes. */
+  private static String decodeChunk(ByteBuffer text) {
+    int length = Math.min(text.remaining(), TEXT_CHUNK_BYTES);
+    int maxLength = Math.min(text.remaining(), TEXT_CHUNK_BYTES + 3);
+    while (length < maxLength && (text.get(text.position() + length) & 0xc0) == 0x80) {
+      length++;
+    }
+    String chunk = Utils.utf8(text, length);
+    text.position(text.position() + length);
+    return chunk;
   }
 
   private static void hashField(Hasher hasher, @Nullable ByteBuffer field) {

@@ -26,6 +26,9 @@ final class CompactionFilter {
   /** Fits a table of 35 MiB. */
   private static final int MAX_KEY_COUNT = 1_200_000;
 
+  /** Only a pass's first new batch may exceed this, because a pass cannot end within a batch. */
+  private static final int MAX_KEY_COUNT_WITH_LAST_BATCH = MAX_KEY_COUNT + MAX_KEY_COUNT / 8;
+
   private static final byte[] EMPTY = {};
 
   private final long startOffset;
@@ -50,7 +53,7 @@ final class CompactionFilter {
   }
 
   boolean isFull() {
-    return latestOffsets.getKeyCount() >= MAX_KEY_COUNT;
+    return latestOffsets.getKeyCount() >= MAX_KEY_COUNT || firstSkippedOffset != Long.MAX_VALUE;
   }
 
   /** Returns the offset at which the pass must end, because later keys are not indexed. */
@@ -60,7 +63,9 @@ final class CompactionFilter {
 
   /** Must receive all batches of the pass, in offset order, before any is filtered. */
   void indexBatch(CompactedBatch batch) {
-    if (isFull()) {
+    int keyCount = latestOffsets.getKeyCount();
+    long recordCount = batch.endOffset() - batch.baseOffset();
+    if (isFull() || (keyCount > 0 && keyCount + recordCount > MAX_KEY_COUNT_WITH_LAST_BATCH)) {
       firstSkippedOffset = Math.min(firstSkippedOffset, batch.baseOffset());
       return;
     }

@@ -4,19 +4,23 @@ import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 
 /**
- * The latest offset of each key, in one array so that the garbage collector has nothing to trace. A
- * key is identified by 128 bits of its SHA-256 hash.
+ * The latest offset of each key, in arrays so that the garbage collector has little to trace. A key
+ * is identified by 128 bits of its SHA-256 hash.
  */
 final class LatestOffsets {
   /** A slot has the two halves of the hash, and the offset plus 1, which is 0 if it is free. */
   private static final int SLOT_LENGTH = 3;
 
-  private long[] slots;
+  /** The tables grow separately, so growth needs neither a second copy nor contiguous heap. */
+  private static final int TABLE_COUNT = 256;
+
+  private final long[][] tables;
+  private final int[] keyCounts = new int[TABLE_COUNT];
   private int keyCount;
 
-  /** The table grows only if it gets an eighth more keys than {@code expectedKeyCount}. */
+  /** A table grows only if it gets an eighth more than its share of {@code expectedKeyCount}. */
   LatestOffsets(int expectedKeyCount) {
-    slots = new long[SLOT_LENGTH * (expectedKeyCount / 4 * 5 + 16)];
+    tables = new long[TABLE_COUNT][SLOT_LENGTH * (expectedKeyCount / TABLE_COUNT * 5 / 4 + 16)];
   }
 
   int getKeyCount() {
@@ -24,41 +28,47 @@ final class LatestOffsets {
   }
 
   void putOffset(ByteBuffer key, long offset) {
-    if (10L * SLOT_LENGTH * keyCount >= 9L * slots.length) {
-      growTable();
-    }
     ByteBuffer hash = hashKey(key);
-    putSlot(hash.getLong(), hash.getLong(), offset + 1);
+    long high = hash.getLong();
+    int tableIndex = Math.floorMod(high, TABLE_COUNT);
+    if (10L * SLOT_LENGTH * keyCounts[tableIndex] >= 9L * tables[tableIndex].length) {
+      tables[tableIndex] = growTable(tables[tableIndex]);
+    }
+    if (putSlot(tables[tableIndex], high, hash.getLong(), offset + 1)) {
+      keyCounts[tableIndex]++;
+      keyCount++;
+    }
   }
 
   /** Returns -1 for an unknown key. */
   long getOffset(ByteBuffer key) {
     ByteBuffer hash = hashKey(key);
-    return slots[findSlot(hash.getLong(), hash.getLong()) + 2] - 1;
+    long high = hash.getLong();
+    long[] slots = tables[Math.floorMod(high, TABLE_COUNT)];
+    return slots[findSlot(slots, high, hash.getLong()) + 2] - 1;
   }
 
-  private void growTable() {
-    long[] previous = slots;
-    slots = new long[2 * previous.length];
-    keyCount = 0;
+  private static long[] growTable(long[] previous) {
+    long[] slots = new long[SLOT_LENGTH * (previous.length / SLOT_LENGTH * 5 / 4)];
     for (int index = 0; index < previous.length; index += SLOT_LENGTH) {
       if (previous[index + 2] != 0) {
-        putSlot(previous[index], previous[index + 1], previous[index + 2]);
+        putSlot(slots, previous[index], previous[index + 1], previous[index + 2]);
       }
     }
+    return slots;
   }
 
-  private void putSlot(long high, long low, long value) {
-    int index = findSlot(high, low);
-    if (slots[index + 2] == 0) {
-      keyCount++;
-    }
+  /** Returns whether the key is new. */
+  private static boolean putSlot(long[] slots, long high, long low, long value) {
+    int index = findSlot(slots, high, low);
+    boolean isNew = slots[index + 2] == 0;
     slots[index] = high;
     slots[index + 1] = low;
     slots[index + 2] = value;
+    return isNew;
   }
 
-  private int findSlot(long high, long low) {
+  private static int findSlot(long[] slots, long high, long low) {
     int index = SLOT_LENGTH * Math.floorMod(low, slots.length / SLOT_LENGTH);
     while (slots[index + 2] != 0 && (slots[index] != high || slots[index + 1] != low)) {
       index = (index + SLOT_LENGTH) % slots.length;

@@ -29,14 +29,38 @@ class CompactionFilterTest {
     assertThat(filter.filterBatch(createBatch(0, 0), 0, 0)).isNotNull();
   }
 
+  @Test
+  void leavesABatchThatMayNotFitToTheNextPass() {
+    int largeSize = 14 * BATCH_SIZE;
+    CompactedBatch largeBatch = createBatch(BATCH_SIZE, 0, largeSize);
+    CompactionFilter filter = new CompactionFilter(0, 0, Long.MAX_VALUE, Set.of());
+    filter.indexBatch(createBatch(0, 0));
+    filter.indexBatch(largeBatch);
+    filter.indexBatch(createBatch(largeBatch.endOffset(), 0));
+
+    assertThat(filter.getFirstSkippedOffset()).isEqualTo(BATCH_SIZE);
+    assertThat(filter.filterBatch(createBatch(0, 0), 0, 0)).isNotNull();
+
+    CompactionFilter nextFilter = new CompactionFilter(0, BATCH_SIZE, Long.MAX_VALUE, Set.of());
+    nextFilter.indexBatch(createBatch(0, 0));
+    nextFilter.indexBatch(largeBatch);
+
+    assertThat(nextFilter.getFirstSkippedOffset()).isEqualTo(Long.MAX_VALUE);
+    assertThat(nextFilter.filterBatch(createBatch(0, 0), 0, 0)).isNull();
+  }
+
   private static CompactedBatch createBatch(long baseOffset, int firstKey) {
+    return createBatch(baseOffset, firstKey, BATCH_SIZE);
+  }
+
+  private static CompactedBatch createBatch(long baseOffset, int firstKey, int recordCount) {
     SimpleRecord[] records =
-        IntStream.range(firstKey, firstKey + BATCH_SIZE)
+        IntStream.range(firstKey, firstKey + recordCount)
             .mapToObj(key -> new SimpleRecord(Ints.toByteArray(key), new byte[0]))
             .toArray(SimpleRecord[]::new);
     return new CompactedBatch(
         baseOffset,
-        baseOffset + BATCH_SIZE,
+        baseOffset + recordCount,
         0,
         Long.MAX_VALUE,
         RecordBatch.NO_PRODUCER_ID,

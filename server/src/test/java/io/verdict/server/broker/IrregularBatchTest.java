@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
@@ -80,6 +81,33 @@ class IrregularBatchTest {
 
     assertThat(HexFormat.of().formatHex(CompactedBatch.computeDigest(records)))
         .isEqualTo("d766a89d95e7712f3f71bb248217b52a");
+  }
+
+  /** The expected digest is that of 0.2, which decoded each header key as one string. */
+  @Test
+  void keepsReleasedDigestOfLongMalformedHeaderKeys() {
+    Random random = new Random(1);
+    byte[] alphabet = HexFormat.of().parseHex("41808f909fa0bfc0c2e0e2edf0f4f8");
+    Header[] headers = new Header[5_000];
+    for (int index = 0; index < headers.length; index++) {
+      headers[index] = new RecordHeader("x".repeat(random.nextInt(1_020, 2_100)), null);
+    }
+    byte[] records =
+        BrokerFixture.toBytes(
+            MemoryRecords.withRecords(
+                Compression.NONE, new SimpleRecord(1, (byte[]) null, null, headers)));
+    RecordBatches.visitRecords(
+        records,
+        record ->
+            record.visitHeaders(
+                (key, value) -> {
+                  while (key.hasRemaining()) {
+                    key.put(alphabet[random.nextInt(alphabet.length)]);
+                  }
+                }));
+
+    assertThat(HexFormat.of().formatHex(CompactedBatch.computeDigest(records)))
+        .isEqualTo("dd5c9d15658edb68998e7a857dd2ad98");
   }
 
   @ParameterizedTest

@@ -263,6 +263,20 @@ class RaftReplicationTest {
   }
 
   @Test
+  void leaderCountsTowardAMajorityOnlyAfterItsOwnSync() {
+    Replica leader = startPartition(RaftConfig.DEFAULT);
+    cluster.getNode(2).kill();
+    cluster.getNode(0).stallDisk(Duration.ofMillis(200));
+
+    long index = leader.appendEntry(cluster.createCommand());
+    cluster.runForMillis(100);
+
+    assertThat(leader.getReplicaLag(1)).isZero();
+    assertThat(leader.getAppliedIndex()).isLessThan(index);
+    cluster.waitUntil(() -> leader.getAppliedIndex() == index);
+  }
+
+  @Test
   void fullMajorityRefusesNewWorkButCommitsWhatTheLeaderStillAppends() {
     Replica leader = startPartition(RaftConfig.DEFAULT);
     cluster.getNode(1).disk.full = true;
