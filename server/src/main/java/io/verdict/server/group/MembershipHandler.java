@@ -88,11 +88,30 @@ final class MembershipHandler {
                   return groups.classicGroupJoin(
                       client, data, future, /* topologyCleanupHandled= */ true);
                 },
-                isRejoin ? trackRejoin(coordinator, data, result) : result);
+                storeStaticMemberId(
+                    coordinator, data, isRejoin ? trackRejoin(coordinator, data, result) : result));
           } else {
             result.sendError(Errors.COORDINATOR_NOT_AVAILABLE);
           }
         });
+  }
+
+  private Reply<JoinGroupResponseData> storeStaticMemberId(
+      PartitionCoordinator coordinator,
+      JoinGroupRequestData data,
+      Reply<JoinGroupResponseData> reply) {
+    if (data.groupInstanceId() == null) {
+      return reply;
+    }
+    return new Reply<>(
+        response -> {
+          if (response.errorCode() == Errors.NONE.code()) {
+            coordinator.sendAfterMemberIdUpdate(client, data, response, reply);
+          } else {
+            reply.sendResult(response);
+          }
+        },
+        reply.errorFactory());
   }
 
   /** The client learns its new member id only once the next coordinator would check it too. */

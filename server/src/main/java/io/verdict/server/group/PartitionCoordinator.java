@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
@@ -72,6 +73,7 @@ final class PartitionCoordinator {
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
+  private final StaticMemberIds staticMemberIds = new StaticMemberIds();
   private final PartitionOwnership ownership;
   private final OffsetRetention retention;
   private final CoordinatorTimers timers;
@@ -279,6 +281,30 @@ final class PartitionCoordinator {
             sendAfterCommit(response, reply);
           }
         });
+  }
+
+  /** Sends a static member's {@code response} once no stored id of its instance would fence it. */
+  void sendAfterMemberIdUpdate(
+      ClientContext client,
+      JoinGroupRequestData join,
+      JoinGroupResponseData response,
+      Reply<JoinGroupResponseData> reply) {
+    WriteOperation<JoinGroupResponseData> update =
+        state -> {
+          List<CoordinatorRecord> records =
+              staticMemberIds.hasOtherMemberId(
+                      join.groupId(), join.groupInstanceId(), response.memberId())
+                  ? staticMemberIds.createUpdate(
+                      state
+                          .describeGroups(
+                              client, List.of(join.groupId()), SnapshotRegistry.LATEST_EPOCH)
+                          .get(0))
+                  : List.of();
+          return new CoordinatorResult<>(
+              records, response, null, /* replayRecords= */ false, /* isAtomic= */ true);
+        };
+    // The caller may be a callback of the log, which must not append.
+    context.loop().execute(() -> executeWrite(update, reply));
   }
 
   /** Runs {@code operation}, whose records take effect only if the transaction commits. */
@@ -529,6 +555,7 @@ final class PartitionCoordinator {
   private CoordinatorRecord trackRecord(CoordinatorRecord record) {
     retention.trackRecord(record);
     ownership.trackRecord(record);
+    staticMemberIds.trackRecord(record);
     return patterns.trackRecord(record);
   }
 

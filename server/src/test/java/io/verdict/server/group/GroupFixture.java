@@ -318,8 +318,13 @@ final class GroupFixture {
   }
 
   Member joinGroup(int sessionTimeoutMillis) {
+    return joinGroup(sessionTimeoutMillis, "");
+  }
+
+  Member joinGroup(int sessionTimeoutMillis, String memberId) {
     JoinGroupRequestData join =
         new JoinGroupRequestData()
+            .setMemberId(memberId)
             .setGroupId(GROUP)
             .setProtocolType("test")
             .setSessionTimeoutMs(sessionTimeoutMillis)

@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionOwnershipTest {
   private final GroupFixture fixture = new GroupFixture();
@@ -145,6 +146,21 @@ class PartitionOwnershipTest {
 
     Errors staleInputError = commitOffset(rejoined, 3);
     Errors redeliveredInputError = commitOffset(rejoined, 4);
+
+    assertThat(List.of(staleInputError, redeliveredInputError)).containsOnlyOnce(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "classic-rebalance-commits-input-twice: the requests equal those of a correct client",
+      withExceptions = AssertionError.class)
+  void commitsInputOfClassicMemberOnceAfterAnOrdinaryRebalance() {
+    fixture.clientSoftwareName = "librdkafka";
+    Member rebalanced = fixture.joinGroup(10_000, fixture.joinGroup().memberId());
+    fixture.waitForStableOffset();
+
+    Errors staleInputError = commitOffset(rebalanced, 3);
+    Errors redeliveredInputError = commitOffset(rebalanced, 4);
 
     assertThat(List.of(staleInputError, redeliveredInputError)).containsOnlyOnce(Errors.NONE);
   }
