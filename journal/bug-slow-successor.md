@@ -19,6 +19,9 @@ All seven seeds pass at their commits with the change applied, which may also ha
 **Open.** A fault that begins together with a peer's demotion, or within the cooldown under load, still looks like overload
 (`PartitionLeadershipTest.demotesBrokerThatBecomesSlowAsItsSlowPeerIsDemoted`, expected to fail). The node serves slowly meanwhile.
 
+**Tried, and not kept:** an idle broker is held down only after two demotions in turn. That test then passes, but `movesPartitionWhoseBacklogGrowsOnEveryLeaderOnce` fails, since its partition moves twice.
+In both tests the successor is slow from the moment at which it leads, and appends little. Only another move shows whether the slowness follows the partition, and under overload that move passes the backlog to the last healthy replica.
+
 ## A relapsing controller
 
 A controller that was slow whenever it led got its group back every 30 s ([account](controller-leadership.md)). That delay now doubles, up to 4 minutes, each time it is slow within 30 s of its return.

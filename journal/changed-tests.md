@@ -3,6 +3,18 @@
 A reviewer who wrote none of these changes restored each for 0.3.0, or compared it with its promise. [Earlier reviews](independent-check.md#review-of-changed-tests) cover other changes, and
 the simulator's queue limit has [its own account](bug-resolution-burst.md). With the restored checks, seeds 1 to 100 and 201 to 500 passed, which is too few to meet the rare failures below.
 
+Of the seven groups of changes that the review of 0.2.0 listed, two are restored, four in part, and one was not repeated:
+
+| Group | State |
+|---|---|
+| `bench` times an answer earlier | [Kept](#kept), as strict. The saturated runs were not repeated |
+| The simulator's queue limit | Restored |
+| Discarded backups | [Restored in part](#restored-in-part) |
+| Lenient independent runs | Restored, and repeated under a light load |
+| Sessions, new consumers, pauses and Kafka clients' timeouts | Pauses are restored, new consumers and timeouts in part. The sessions of 8 s are [kept](#kept) |
+| Checks relaxed after failing seeds | Convergence and OffsetFetch are restored, large values and the V1 outcome in part. The rest is kept |
+| Fixes that were not confirmed | The planted bug is caught. The seeds are [not confirmed](#not-confirmed) |
+
 ## Restored
 
 | Change | Now |
@@ -11,7 +23,7 @@ the simulator's queue limit has [its own account](bug-resolution-burst.md). With
 | The independent check allowed admissions for 3 s after a quorum's loss | It allows the documented 2.4 s. `CorruptedHistoryTest` has an admission after 2.5 s |
 | Independent runs counted a resolution's 10 s from the cluster's health, and two checked under 40 refusals | Repeated below. The time counts from when a controller majority accepts connections; `CorruptedHistoryTest` shows that unhealthy partitions excuse nothing |
 | A simulated OffsetFetch named its partition (e5c048a) | It asks for all again. The failure was [the server's](bug-offset-listing-omits-pending-offset.md), and is fixed |
-| Compacted partitions did not need equal applied indexes (e5c048a) | They do. A compaction without writers must end, so a failure like seed 40045705, one in 100,000, needs an examination. That seed still fails at e111bc6, where the replicas of two partitions end at most 4 entries apart. Why their appends did not end is unexamined |
+| Compacted partitions did not need equal applied indexes (e5c048a) | They do. Seed 40045705, one in 100,000, still fails at e111bc6, but its compaction is not endless. One pass per partition rewrites 700 to 800 KB in the seed's chunks of 1 KiB, one per commit of about 50 ms. With a longer limit in a private build, the replicas converged after 31.3 s and the seed passed. No promise limits a pass. The check keeps its 25 s, so such a seed can fail again |
 | The planted bug `old-metadata-deletes-a-voter` was left uncaught | Its patch names a scripted test, which was seen to fail with it |
 
 ## Restored in part
@@ -21,6 +33,7 @@ the simulator's queue limit has [its own account](bug-resolution-burst.md). With
 | Backups were discarded once their witnesses were damaged (seed 6428) | Such a copy is restored too | A second copy after an undetected one. That is an [open bug](bug-old-copy-discards-a-current-disk.md), with a test that is expected to fail |
 | A new consumer had 10 s per advance, not for its backlog | It has 10 s for the backlog in six of the eight kinds of failure | Slow nodes. Each fetch from one is delayed, so no fixed time covers every backlog, and none is promised |
 | Compaction lost its values of 40 KB | 2% of the values have that size | Seeds with a catch-up rate of 512 KiB/s, where the throttle decided the result. The default is 64 MiB/s |
+| A V1 outcome could be unknown after any reconnection, not only after a repeated EndTxn (8300e9c) | It needs a new connection. `INVALID_TXN_STATE` also needs a repeated EndTxn, or a transaction without writes | That [open bug](bug-librdkafka-unknown-outcome.md), and `PRODUCER_FENCED` for a first EndTxn on a new connection, which occurred 6 times in 150 seeds. A closed epoch does not record whether another transaction had begun, so the request may repeat the last commit |
 | Simulated Kafka clients time out after at most 4 s | A scripted test has the default of 30 s, and is [expected to fail](bug-consumer-waits-for-paused-broker.md) | The seeds keep the short timeouts, which also cause their abandoned and repeated requests |
 
 ## Tightened
@@ -38,9 +51,15 @@ the simulator's queue limit has [its own account](bug-resolution-burst.md). With
 | An outage ends when a majority listens, not at the restart command | As strict as the promise, which starts when a majority is reachable. The time from listening to serving counts |
 | Simulated clients avoid the broker that has just failed (2e9c633) | The limits are the same. The earlier model could draw one stalled broker indefinitely, which no server can prevent |
 | A stock transaction's `EXPIRED_COMMIT` counts from its first stored write | As strict as the promise: Kafka's begin sends nothing, so no transaction is open before. Native transactions still count from the begin |
-| A V1 outcome may be unknown after a reconnection (8300e9c) | Stricter for retriable errors on one connection, which no longer excuse it. Weaker for a reconnection before EndTxn: that is an [open bug](bug-librdkafka-unknown-outcome.md), with a test that is expected to fail |
-| `workloads/rebalances` has sessions of 8 s | The workload is easier, and the checks are the same. A coordinator cannot tell a lost LeaveGroup from a slow member, so a session of 45 s asks for a stall above the check's 25 s |
+| `workloads/rebalances` has sessions of 8 s | The workload is easier, and the checks are the same. A coordinator cannot tell a lost LeaveGroup from a slow member, so a session of 45 s asks for a stall above the check's 25 s. [Three runs](#sessions-of-45-s) confirm that |
 | Two differential cases were dropped | Kafka gave no answer to compare. Verdict's are tested alone, in `KafkaSecurityIT` and `IdempotentSequenceTest.refusesNullRecords` |
+
+### Sessions of 45 s
+
+`workloads/rebalances` ran three times with the default sessions, at 50 checkouts/s for 3 to 4 minutes on a saturated machine. **Each failed its check**, with readers that waited for up to 103, 58 and 109 s.
+In the last two, the groups were described every second. During each stall a consumer that had left and rejoined was listed twice, and its former member went within about 45 s. Another such member extended the stall. Those two runs lost nothing.
+The first ended during a stall, so the check reported 2,385 transactions as lost for a group that was still waiting. Its data was not kept, so it was not shown that they were readable.
+Removing a silent member before its session ends would break the timeout that the consumer asked for, so no change was tried, and the workload keeps its 8 s.
 
 ## Not confirmed
 

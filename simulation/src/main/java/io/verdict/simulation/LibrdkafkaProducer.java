@@ -146,6 +146,9 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
     /** At the last add. Only on a later connection may the outcome be unknown. */
     private int connectionCount;
 
+    private boolean hasWritten;
+    private boolean hasRepeatedEndTxn;
+
     Transaction(Runnable onCompletion) {
       this.onCompletion = onCompletion;
       checkout =
@@ -182,6 +185,7 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
             if (error == Errors.NONE) {
               checkout.recordPosition(partition, KafkaRequests.getBaseOffset(response));
               checkout.recordFlush();
+              hasWritten = true;
               // A delayed request is most likely to arrive in a transaction that stays open.
               client.runAfter(
                   context.drawDuration(1, 500),
@@ -237,7 +241,7 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
           request,
           (error, response) -> {
             if (error.exception() instanceof RetriableException) {
-
+              hasRepeatedEndTxn = true;
               boolean isAbandoned = response == null && context.drawEvent(ABANDONMENT_PROBABILITY);
               if (isCommit && isAbandoned) {
                 checkout.recordUnknownCommit();
@@ -256,11 +260,7 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
               context.incrementCounter("librdkafka aborts");
               openEpoch(() -> checkCommittedOffset(onCompletion));
             } else {
-              checkResponse(
-                  client.coordinatorConnectionCount > connectionCount
-                      && (error == Errors.PRODUCER_FENCED || error == Errors.INVALID_TXN_STATE),
-                  request,
-                  error);
+              checkResponse(allowsUnknownOutcome(error), request, error);
               if (isCommit) {
                 checkout.recordUnknownCommit();
               }
@@ -270,6 +270,16 @@ final class LibrdkafkaProducer implements SequentialClient.Step {
               onCompletion.run();
             }
           });
+    }
+
+    /**
+     * On a new connection, an EndTxn may be the repetition of the previous transaction's. The shard
+     * can exclude that only if the epoch is open and the current transaction has a write.
+     */
+    private boolean allowsUnknownOutcome(Errors error) {
+      return client.coordinatorConnectionCount > connectionCount
+          && (error == Errors.PRODUCER_FENCED
+              || (error == Errors.INVALID_TXN_STATE && (hasRepeatedEndTxn || !hasWritten)));
     }
   }
 }

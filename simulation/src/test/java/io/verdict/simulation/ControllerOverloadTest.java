@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
@@ -95,6 +96,19 @@ class ControllerOverloadTest {
     }
     attempts.addAll(offerCheckouts(scenario, producers));
     scenario.deposeLeaders();
+    attempts.addAll(offerCheckouts(scenario, producers));
+
+    assertAnswers(scenario, attempts, COMMITTED);
+  }
+
+  @Test
+  void commitsEveryCallAfterAOneSecondPauseOfTheLeaderAtHalfTheCapacity() {
+    Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
+    List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(20).toList();
+    setMessageCost(scenario, 350);
+    List<CheckoutAttempt> attempts = offerCheckouts(scenario, producers);
+
+    scenario.cluster.findLeader(GroupIds.getShardGroupId(0)).getProcess().pauseFor(ofSeconds(1));
     attempts.addAll(offerCheckouts(scenario, producers));
 
     assertAnswers(scenario, attempts, COMMITTED);
