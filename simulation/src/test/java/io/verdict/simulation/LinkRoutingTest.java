@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Aborted;
 import io.verdict.client.FinalOutcome;
+import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.BrokerHeartbeat;
@@ -70,6 +71,24 @@ class LinkRoutingTest {
 
     assertThat(scenario.cluster.nodes.get(3).getLoops())
         .allMatch(loop -> loop.context().cluster().getRelayedNodeIds().contains(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void newAdminClientThatReachesOnlyBrokersResolvesAKey(int controllerCount) {
+    Scenario scenario = Scenario.startCluster(controllerCount, 3, 1);
+    for (int controllerId = 0; controllerId < controllerCount; controllerId++) {
+      scenario.network.partitionHosts(List.of("operator"), List.of("node" + controllerId));
+    }
+    VerdictAdmin admin =
+        VerdictAdmin.open(
+            scenario.cluster.createClientConfig(),
+            scenario.context.simulator.startProcess("operator", 1).getLoops().get(0));
+
+    CompletableFuture<?> status = admin.resolveKeyAsync("order");
+
+    scenario.waitUntil(Duration.ofSeconds(10), status::isDone);
+    assertThat(status).isCompleted();
   }
 
   @Test

@@ -11,10 +11,12 @@ import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.TransportRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the bootstrap servers in turn for the cluster's description. */
 final class Bootstrapper implements ConnectionHandler {
@@ -22,12 +24,15 @@ final class Bootstrapper implements ConnectionHandler {
 
   private record Attempt(Address address, Connection connection, long startNanos) {}
 
+  record Server(int nodeId, Address address) {}
+
   private final EventLoop loop;
   private final List<Address> addresses;
   private final Consumer<ClusterDescription> descriptionListener;
   private final Consumer<String> errorListener;
   private final List<Attempt> attempts = new ArrayList<>();
   private int nextIndex;
+  private @Nullable Server lastServer;
 
   /** Bounds the attempts that follow a failure at once, so that refusals cause no busy loop. */
   private int immediateRetryCount;
@@ -57,6 +62,11 @@ final class Bootstrapper implements ConnectionHandler {
     startAttempt();
   }
 
+  /** Returns the server that sent the latest description. */
+  @Nullable Server getLastServer() {
+    return lastServer;
+  }
+
   void cancelAttempts() {
     attempts.forEach(attempt -> attempt.connection.close());
     attempts.clear();
@@ -83,6 +93,12 @@ final class Bootstrapper implements ConnectionHandler {
   @Override
   public void onMessage(Connection connection, Message message) {
     if (message instanceof Description response && !attempts.isEmpty()) {
+      NodeIdentity node = connection.getPeer().node();
+      for (Attempt attempt : attempts) {
+        if (node != null && attempt.connection.equals(connection)) {
+          lastServer = new Server(node.nodeId(), attempt.address);
+        }
+      }
       cancelAttempts();
       descriptionListener.accept(response.description());
     }

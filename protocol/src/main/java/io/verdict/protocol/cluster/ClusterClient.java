@@ -261,6 +261,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
       lastRefreshNanos = nowNanos;
       refreshDescription();
     }
+    Bootstrapper.Server relay = findBootstrapRelay();
+    if (relay != null) {
+      pool.getConnection(relay.nodeId(), GroupIds.METADATA);
+    }
     pool.checkConnections();
     subscriptions.subscribeToAll();
 
@@ -269,6 +273,11 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         loop.getMonotonicNanos() - getTiming().getQuorumEvidenceNanos());
     subscriptions.sendPeriodicPolls(
         confirmations.hasRequests() ? getLeaderId(GroupIds.METADATA) : NodeIdentity.NO_NODE);
+  }
+
+  /** Until a controller has sent the brokers, no other node can carry a tunnel to it. */
+  private Bootstrapper.@Nullable Server findBootstrapRelay() {
+    return role == Role.CLIENT && metadata.getVersion() == 0 ? bootstrapper.getLastServer() : null;
   }
 
   /** A silent controller may have been replaced, and a missing leader may be a new controller. */
@@ -381,6 +390,10 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     @Override
     public @Nullable Address getAddress(int nodeId) {
       Address address = getControllerAddress(nodeId);
+      Bootstrapper.Server relay = findBootstrapRelay();
+      if (address == null && relay != null && relay.nodeId() == nodeId) {
+        return relay.address();
+      }
       BrokerMetadata broker = metadata.getBroker(nodeId);
       return address != null || broker == null || isBrokerExcluded.test(broker)
           ? address
