@@ -11,8 +11,13 @@ Cost: three brokers with 2 GiB now admit about 1 million offsets. With 1 GiB the
 committed, and groups have a reserve for rebalances.
 
 State that already exceeds the heap must still be loaded. Of three brokers that 0.2 had filled with 1.1 million offsets at 512 MiB, two exited again
-with that heap. With 1 GiB the cluster was healthy, assigned partitions and refused new offsets. Avoiding that step needs followers that keep offsets
-on disk, which was not attempted.
+with that heap. With 1 GiB the cluster was healthy, assigned partitions and refused new offsets.
+
+An attempt to avoid that step failed, and was not kept. Release 0.2 filled three brokers of 384 MiB with 712,000 offsets. This release then had no
+leader with a quorum, in two runs. The attempt packed each replica's key and value into one array, and shared topic ids and empty metadata in the
+coordinator. In one run the cluster became healthy and served its groups, but a broker still ran out of heap. A broker that led nothing held
+233 MB, of which 163 MB were byte arrays, and a leader adds Kafka's state machine. So the records and their snapshots would have to leave the heap.
+The former limit of 8 million offsets also needs a state machine that is not on the heap, since one broker can lead every partition.
 
 Tests: `GroupLimitsTest.derivesTheLimitFromTheHeapAndTheReplicasOfABroker`, `refusesRetriablyWhileUncommittedOffsetsFillTheLimit` and
 `chargesAJoinForTheHeapOfItsUnknownTopics`.
