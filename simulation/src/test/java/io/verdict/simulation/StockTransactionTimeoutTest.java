@@ -96,6 +96,24 @@ class StockTransactionTimeoutTest {
     assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 
+  /** The metadata counts the added replica, but it is no voter. */
+  @Test
+  void expiresWhileAnAddedReplicaIsDown() {
+    SimulatedNode leader = findLeader();
+    SimulatedNode added =
+        scenario.cluster.brokers.stream().filter(node -> node != leader).findFirst().orElseThrow();
+    scenario.performOperation(
+        new AdminOperation.ReassignPartition(TOPIC, 0, new int[] {leader.getNodeId()}));
+    scenario.runFor(ofSeconds(10));
+    added.killProcess();
+    scenario.performOperation(
+        new AdminOperation.ReassignPartition(
+            TOPIC, 0, new int[] {leader.getNodeId(), added.getNodeId()}));
+    scenario.runFor(TIMEOUT);
+
+    assertThat(leader.findPartition(getGroupId()).getLastStableOffset()).isEqualTo(1);
+  }
+
   /** Stops all of {@code nodes} but the first, and restarts them after the outage. */
   private void stopMajority(List<SimulatedNode> nodes) {
     List<SimulatedNode> majority = nodes.subList(1, nodes.size());
@@ -106,8 +124,11 @@ class StockTransactionTimeoutTest {
   }
 
   private SimulatedNode findLeader() {
-    return scenario.cluster.findLeader(
-        scenario.cluster.getMetadata().getTopic(TOPIC).groupIds()[0]);
+    return scenario.cluster.findLeader(getGroupId());
+  }
+
+  private int getGroupId() {
+    return scenario.cluster.getMetadata().getTopic(TOPIC).groupIds()[0];
   }
 
   private Errors commitTransaction() {

@@ -38,8 +38,9 @@ final class TimeoutSuspender {
     for (Partition partition : partitions) {
       for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
         if (!transaction.isNative) {
+          // The metadata counts replicas that are no voters yet, so a leader's own view prevails.
           boolean isAvailable =
-              cluster.hasQuorum(partition.getGroupId())
+              (partition.getReplica().hasQuorum() || cluster.hasQuorum(partition.getGroupId()))
                   && cluster.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()));
           long outageNanos = isAvailable ? elapsedNanos - activeNanos : elapsedNanos;
           transaction.deadlineNanos += Math.min(outageNanos, nowNanos - transaction.openNanos);
