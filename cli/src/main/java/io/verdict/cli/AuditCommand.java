@@ -1,6 +1,7 @@
 package io.verdict.cli;
 
 import io.verdict.client.ClusterStatus;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
 import java.io.IOException;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Option;
       "0:every replica agrees with the state log",
       "1:a disagreement, or an error",
       "2:invalid arguments",
-      "4:no disagreement, but a replica could not be read"
+      "4:no disagreement, but a replica could not be read, or a topic may not be described"
     })
 final class AuditCommand implements Callable<Integer> {
   private static final int MAX_THREAD_COUNT = 64;
@@ -37,7 +38,7 @@ final class AuditCommand implements Callable<Integer> {
   @Option(
       names = "--topic",
       paramLabel = "NAME",
-      description = "A topic to audit; repeatable. Default: every topic that you may describe.")
+      description = "A topic to audit; repeatable. Default: every topic.")
   List<String> topics = new ArrayList<>();
 
   @Option(
@@ -54,6 +55,9 @@ final class AuditCommand implements Callable<Integer> {
     }
     AuditReport report = new AuditReport();
     try (VerdictAdmin admin = client.openAdmin()) {
+      if (topics.isEmpty()) {
+        report.setHiddenPartitionCount(new ToolRequests(admin).getPartitionSummary().hiddenCount());
+      }
       List<AuditReport.Replica> replicas = listReplicas(admin);
       ClusterStatus cluster = admin.describeCluster();
       List<Integer> unreachableIds = NodeStatuses.queryNodes(admin, cluster).unreachableNodeIds();

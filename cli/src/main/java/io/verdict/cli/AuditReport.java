@@ -15,6 +15,7 @@ final class AuditReport {
   private long markerCount;
   private long disagreementCount;
   private long unreadReplicaCount;
+  private int hiddenPartitionCount;
   private final List<Disagreement> disagreements = new ArrayList<>();
   private final List<UnreadReplica> unreadReplicas = new ArrayList<>();
 
@@ -57,11 +58,15 @@ final class AuditReport {
     }
   }
 
+  synchronized void setHiddenPartitionCount(int count) {
+    hiddenPartitionCount = count;
+  }
+
   synchronized int getExitCode() {
     if (disagreementCount > 0) {
       return ExitCode.ERROR;
     }
-    return unreadReplicaCount > 0 ? ExitCode.UNKNOWN : ExitCode.SUCCESS;
+    return unreadReplicaCount > 0 || hiddenPartitionCount > 0 ? ExitCode.UNKNOWN : ExitCode.SUCCESS;
   }
 
   synchronized String formatText() {
@@ -78,6 +83,11 @@ final class AuditReport {
     }
     for (UnreadReplica unread : unreadReplicas) {
       text.append("%s was not read: %s\n".formatted(unread.replica(), unread.error()));
+    }
+    if (hiddenPartitionCount > 0) {
+      text.append(
+          "%d partitions were not read: their topics need describe, which you lack\n"
+              .formatted(hiddenPartitionCount));
     }
     return text
         + "Compared %d markers on %d replicas. Disagreements: %d. Unread replicas: %d."

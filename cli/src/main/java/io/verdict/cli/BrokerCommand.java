@@ -1,9 +1,10 @@
 package io.verdict.cli;
 
-import io.verdict.client.TopicDescription;
+import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.PartitionSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,7 @@ final class BrokerCommand {
   @Command(name = "list", description = "Show each broker's state, replicas and leaderships.")
   void listBrokers(@Mixin ClientOptions client, @Mixin OutputOptions output) throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      List<TopicDescription.Partition> partitions = new ArrayList<>();
-      admin.listTopics().forEach(name -> partitions.addAll(admin.describeTopic(name).partitions()));
+      PartitionSummary partitions = new ToolRequests(admin).getPartitionSummary();
       List<BrokerRow> rows =
           admin.describeCluster().brokers().stream()
               .map(broker -> createRow(broker, partitions))
@@ -117,8 +117,7 @@ final class BrokerCommand {
     }
   }
 
-  private static BrokerRow createRow(
-      BrokerMetadata broker, List<TopicDescription.Partition> partitions) {
+  private static BrokerRow createRow(BrokerMetadata broker, PartitionSummary partitions) {
     int nodeId = broker.nodeId();
     return new BrokerRow(
         nodeId,
@@ -126,8 +125,8 @@ final class BrokerCommand {
         broker.rack(),
         broker.alive(),
         broker.draining(),
-        partitions.stream().filter(partition -> partition.replicaIds().contains(nodeId)).count(),
-        partitions.stream().filter(partition -> partition.leaderId() == nodeId).count());
+        partitions.replicaCountsByNodeId().getOrDefault(nodeId, 0),
+        partitions.leaderCountsByNodeId().getOrDefault(nodeId, 0));
   }
 
   private static String formatRows(List<BrokerRow> rows) {

@@ -1,15 +1,23 @@
 package io.verdict.cli;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import io.verdict.client.ToolRequests;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.VerdictAdmin;
+import io.verdict.protocol.message.HealthMessage.LedGroup;
 import io.verdict.protocol.metadata.AdminOperation;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +27,7 @@ import picocli.CommandLine.Parameters;
 /** {@code verdict topic}. */
 @Command(name = "topic", description = "Manage topics.")
 final class TopicCommand {
+  private static final long RESPONSE_TIMEOUT_SECONDS = 5;
   private static final String CONFIG_HELP = "A setting, such as retention.ms=86400000.";
 
   record TopicList(List<String> topics) {}
@@ -77,7 +86,7 @@ final class TopicCommand {
       @Mixin OutputOptions output)
       throws IOException {
     try (VerdictAdmin admin = client.openAdmin()) {
-      TopicDescription topic = admin.describeTopic(name);
+      TopicDescription topic = confirmQuorums(admin, admin.describeTopic(name));
       output.printReport(topic, () -> formatTopic(topic));
     }
   }
@@ -132,9 +141,55 @@ final class TopicCommand {
     }
   }
 
+  /** Asks the leaders, because a live broker with an empty disk adds nothing to a majority. */
+  private static TopicDescription confirmQuorums(VerdictAdmin admin, TopicDescription topic) {
+    Map<Integer, CompletableFuture<IntPredicate>> quorumsByLeaderId = new HashMap<>();
+    for (TopicDescription.Partition partition : topic.partitions()) {
+      if (partition.hasQuorum() && partition.leaderId() >= 0) {
+        quorumsByLeaderId.computeIfAbsent(
+            partition.leaderId(), nodeId -> queryQuorums(admin, nodeId));
+      }
+    }
+    List<TopicDescription.Partition> partitions = new ArrayList<>();
+    for (TopicDescription.Partition partition : topic.partitions()) {
+      CompletableFuture<IntPredicate> quorums = quorumsByLeaderId.get(partition.leaderId());
+      partitions.add(
+          new TopicDescription.Partition(
+              partition.partition(),
+              partition.groupId(),
+              partition.leaderId(),
+              partition.leaderEpoch(),
+              partition.replicaIds(),
+              partition.hasQuorum() && quorums != null && quorums.join().test(partition.groupId()),
+              partition.addingReplicaIds()));
+    }
+    return new TopicDescription(topic.name(), topic.topicId(), topic.configs(), partitions);
+  }
+
+  /**
+   * Returns which groups a node leads with a quorum: none if it is silent, any if it cannot tell.
+   */
+  private static CompletableFuture<IntPredicate> queryQuorums(VerdictAdmin admin, int nodeId) {
+    return new ToolRequests(admin)
+        .getGroupStates(nodeId)
+        .<IntPredicate>thenApply(
+            states -> {
+              if (states.isEmpty()) {
+                return groupId -> true;
+              }
+              return states.get().ledGroups().stream().map(LedGroup::groupId).collect(toSet())
+                  ::contains;
+            })
+        .completeOnTimeout(groupId -> false, RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(failure -> groupId -> false);
+  }
+
   private static String formatTopic(TopicDescription topic) {
     String rowFormat = "\n%9s  %6s  %5s  %-6s  %s";
     StringBuilder text = new StringBuilder("topic: " + topic.name() + "\nid: " + topic.topicId());
+    if (topic.configs().isEmpty()) {
+      text.append("\nThe settings are hidden; they need describe_configs on the topic.");
+    }
     new TreeMap<>(topic.configs())
         .forEach((name, value) -> text.append('\n').append(name).append(": ").append(value));
     text.append('\n');

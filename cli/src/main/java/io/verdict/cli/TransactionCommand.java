@@ -50,7 +50,11 @@ final class TransactionCommand {
   record OpenTransactionList(List<OpenTransactionRow> transactions) {}
 
   record OpenTransactionRow(
-      Answer outcome, String handle, long ageMs, List<RecordPosition> partitions) {}
+      Answer outcome,
+      String handle,
+      long ageMs,
+      List<RecordPosition> partitions,
+      int hiddenPartitionCount) {}
 
   @Command(name = "commit", description = "Commit records in one transaction.")
   int commitRecords(
@@ -227,7 +231,8 @@ final class TransactionCommand {
                           Answer.OPEN,
                           open.handle().toString(),
                           open.age().toMillis(),
-                          open.firstRecords()))
+                          open.firstRecords(),
+                          open.hiddenPartitionCount()))
               .toList();
       output.printReport(
           new OpenTransactionList(rows),
@@ -281,6 +286,10 @@ final class TransactionCommand {
         + " ms, holding back"
         + row.partitions().stream()
             .map(position -> "\n  " + OutcomeReport.formatPosition(position))
-            .collect(joining());
+            .collect(joining())
+        + (row.hiddenPartitionCount() == 0
+            ? ""
+            : "\n  %d partitions of topics that you may not describe"
+                .formatted(row.hiddenPartitionCount()));
   }
 }

@@ -78,6 +78,35 @@ class HttpSecurityIT {
   }
 
   @Test
+  void namesOnlyTheBlockedTopicsThatTheRequesterMayDescribe() throws Exception {
+    secure.runAdminCommand("topic create payroll --partitions 1 --replication-factor 1");
+    HttpProbe monitor =
+        createUser("orders-monitor", "--operation describe --cluster --topic orders");
+    Map<String, Object> properties = secure.createCertificateProperties("admin");
+    properties.put("transaction.timeout.ms", "300000");
+    try (VerdictProducer<String, String> producer =
+        VerdictProducer.open(properties, new StringSerializer(), new StringSerializer())) {
+      Transaction transaction = producer.beginTransaction();
+      producer.sendRecord(transaction, new ProducerRecord<>("orders", "value"));
+      producer.sendRecord(transaction, new ProducerRecord<>("payroll", "value"));
+      producer.flushTransaction(transaction);
+      HttpProbe admin = createProbe("admin");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> assertThat(admin.getPath("/v1/cluster").body()).contains("orders", "payroll"));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(monitor.getPath("/v1/cluster").body())
+                      .contains("orders", "\"partition_count\":2,\"first_records\"")
+                      .doesNotContain("payroll"));
+    }
+  }
+
+  @Test
   void separatesResolvingFromReadingKeys() throws Exception {
     HttpProbe reader = createUser("key-reader", "--operation describe --key order- --prefix");
     HttpProbe resolver = createUser("key-resolver", "--operation resolve --key order- --prefix");

@@ -19,6 +19,7 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -49,6 +50,7 @@ final class AdminCalls {
 
   final AdminSession session;
   final KeyCalls keys;
+  private final PartitionSummaryCalls summaries;
   private final EventLoop loop;
   private final ClusterView view;
   private final long timeoutNanos;
@@ -57,6 +59,7 @@ final class AdminCalls {
     this.loop = loop;
     session = new AdminSession(loop, config);
     keys = new KeyCalls(session, loop);
+    summaries = new PartitionSummaryCalls(session, loop);
     view = session.cluster;
     timeoutNanos = config.getNanos("default.api.timeout.ms");
   }
@@ -113,6 +116,10 @@ final class AdminCalls {
                     .map(TopicMetadata::name)
                     .sorted()
                     .toList()));
+  }
+
+  void getPartitionSummary(Call<PartitionSummary> call) {
+    call.runWithCurrentMetadata(() -> summaries.requestSummary(call, call::complete));
   }
 
   void describeTopic(Call<TopicDescription> call, String name) {
@@ -313,19 +320,30 @@ final class AdminCalls {
     call.runWithCurrentMetadata(
         () ->
             requestOpenTransactions(
-                call, open -> requestLatestTransaction(call, transactionalId, open)));
+                call,
+                open -> {
+                  // The local metadata selected the brokers, and the summary covers the hidden
+                  // topics.
+                  checkPartitionsAvailable(summaries.countVisiblePartitions());
+                  summaries.requestSummary(
+                      call,
+                      summary -> {
+                        checkPartitionsAvailable(summary);
+                        requestLatestTransaction(call, transactionalId, open);
+                      });
+                }));
   }
 
-  private void requestLatestTransaction(
-      Call<Optional<TransactionHandle>> call, String transactionalId, List<OpenTransaction> open) {
-    if (!view.getMetadata().getPartitions().stream()
-        .allMatch(
-            partition ->
-                isBrokerAlive(partition.leaderId()) && view.hasQuorum(partition.groupId()))) {
+  private static void checkPartitionsAvailable(PartitionSummary summary) {
+    if (summary.unavailableCount() > 0) {
       throw new VerdictException(
           ErrorCode.NO_QUORUM,
           "A partition has no leader or quorum, so an open transaction could be missed");
     }
+  }
+
+  private void requestLatestTransaction(
+      Call<Optional<TransactionHandle>> call, String transactionalId, List<OpenTransaction> open) {
     int shard = Shards.getHomeShard(transactionalId, session.getDescription().shardCount());
     long requestId = session.createRequestId();
     call.sendRequest(

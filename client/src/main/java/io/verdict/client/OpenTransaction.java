@@ -20,35 +20,45 @@ import java.util.UUID;
  * @param age the time since its oldest write, as its partition leaders know it
  * @param firstRecords its first record in each partition; consumers cannot read past these. The
  *     offset is {@link RecordPosition#UNKNOWN_OFFSET} where it is deferred, and holds back nobody
+ * @param hiddenPartitionCount its further partitions, whose topics this client may not describe or
+ *     which have just been deleted
  */
 public record OpenTransaction(
-    TransactionHandle handle, Duration age, List<RecordPosition> firstRecords) {
+    TransactionHandle handle,
+    Duration age,
+    List<RecordPosition> firstRecords,
+    int hiddenPartitionCount) {
   /** Merges the partition leaders' reports by transaction, oldest first. */
   static List<OpenTransaction> mergeReports(
       List<BrokerMessage.OpenTransaction> reports, UUID clusterId, ClusterMetadata metadata) {
     reports.sort(Comparator.comparingLong(BrokerMessage.OpenTransaction::ageMillis).reversed());
-    Map<TransactionId, OpenTransaction> transactions = new LinkedHashMap<>();
+    Map<TransactionId, List<BrokerMessage.OpenTransaction>> reportsById = new LinkedHashMap<>();
+    for (BrokerMessage.OpenTransaction report : reports) {
+      reportsById.computeIfAbsent(report.transactionId(), id -> new ArrayList<>()).add(report);
+    }
+    return reportsById.values().stream()
+        .map(group -> describeTransaction(group, clusterId, metadata))
+        .toList();
+  }
+
+  private static OpenTransaction describeTransaction(
+      List<BrokerMessage.OpenTransaction> reports, UUID clusterId, ClusterMetadata metadata) {
+    List<RecordPosition> firstRecords = new ArrayList<>();
     for (BrokerMessage.OpenTransaction report : reports) {
       PartitionMetadata partition = metadata.getPartition(report.groupId());
       TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
       if (partition != null && topic != null) {
-        transactions
-            .computeIfAbsent(
-                report.transactionId(),
-                id ->
-                    new OpenTransaction(
-                        new TransactionHandle(clusterId, id),
-                        Duration.ofMillis(report.ageMillis()),
-                        new ArrayList<>()))
-            .firstRecords()
-            .add(
-                new RecordPosition(topic.name(), partition.partitionIndex(), report.firstOffset()));
+        firstRecords.add(
+            new RecordPosition(topic.name(), partition.partitionIndex(), report.firstOffset()));
       }
     }
-    for (OpenTransaction transaction : transactions.values()) {
-      transaction.firstRecords.sort(
-          Comparator.comparing(RecordPosition::topic).thenComparingInt(RecordPosition::partition));
-    }
-    return List.copyOf(transactions.values());
+    firstRecords.sort(
+        Comparator.comparing(RecordPosition::topic).thenComparingInt(RecordPosition::partition));
+    BrokerMessage.OpenTransaction oldest = reports.get(0);
+    return new OpenTransaction(
+        new TransactionHandle(clusterId, oldest.transactionId()),
+        Duration.ofMillis(oldest.ageMillis()),
+        firstRecords,
+        reports.size() - firstRecords.size());
   }
 }

@@ -7,6 +7,7 @@ import io.verdict.protocol.message.HealthMessage.GroupStates;
 import io.verdict.protocol.message.HealthMessage.NodeHealth;
 import io.verdict.protocol.message.NodeMessage;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
@@ -121,6 +122,11 @@ public record ToolRequests(VerdictAdmin admin) {
   /** Asks one node which groups it leads. The result is empty for a node of an older release. */
   public CompletableFuture<Optional<GroupStates>> getGroupStates(int nodeId) {
     return admin.startCall((calls, call) -> calls.getGroupStates(call, nodeId));
+  }
+
+  /** Counts all partitions, or below cluster version 3 those that this client may describe. */
+  public PartitionSummary getPartitionSummary() {
+    return admin.awaitCall(() -> admin.startCall(AdminCalls::getPartitionSummary));
   }
 
   /** Returns the transactional id of a transaction's producer. It needs DESCRIBE on the cluster. */

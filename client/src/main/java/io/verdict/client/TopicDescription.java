@@ -14,7 +14,8 @@ import java.util.UUID;
 /**
  * A topic and the placement of its partitions.
  *
- * @param configs every setting, including defaults, under Kafka's names
+ * @param configs every setting, including defaults, under Kafka's names; empty without
+ *     DESCRIBE_CONFIGS on the topic
  */
 public record TopicDescription(
     String name, UUID topicId, Map<String, String> configs, List<Partition> partitions) {
@@ -54,7 +55,9 @@ public record TopicDescription(
     return new TopicDescription(
         topic.name(),
         topic.topicId(),
-        TopicConfig.parse(topic.configs()).toMap(),
+        topic.configs().equals(TopicMetadata.HIDDEN_CONFIGS)
+            ? Map.of()
+            : TopicConfig.parse(topic.configs()).toMap(),
         List.copyOf(partitions));
   }
 }

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.codec.Tag;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.PartitionSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,7 @@ public sealed interface HealthMessage extends Message {
    * @param rackSharingCount how many of {@code partitionIds} use fewer racks than they could
    * @param foreignNodeIds the nodes of another cluster that it has rejected recently
    * @param unheardLeaderCount the elected groups of whose quorum it has no recent evidence
+   * @param partitionSummary the counts of {@code partitionIds}, or null unless it is a controller
    */
   @Tag(11)
   record GroupStates(
@@ -78,7 +80,8 @@ public sealed interface HealthMessage extends Message {
       @Nullable List<Integer> partitionIds,
       int rackSharingCount,
       List<Integer> foreignNodeIds,
-      int unheardLeaderCount)
+      int unheardLeaderCount,
+      @Nullable PartitionSummary partitionSummary)
       implements HealthMessage {}
 
   /** A group that the sender leads with a quorum. */

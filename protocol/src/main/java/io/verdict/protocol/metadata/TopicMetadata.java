@@ -10,4 +10,9 @@ import java.util.UUID;
  * @param configs settings that differ from the defaults, under Kafka's names
  */
 public record TopicMetadata(
-    UUID topicId, String name, int[] groupIds, Map<String, String> configs) {}
+    UUID topicId, String name, int[] groupIds, Map<String, String> configs) {
+  /**
+   * Replaces the settings that a client may not describe, since an empty map means the defaults.
+   */
+  public static final Map<String, String> HIDDEN_CONFIGS = Map.of("hidden", "true");
+}

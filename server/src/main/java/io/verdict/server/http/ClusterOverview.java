@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,8 @@ record ClusterOverview(
       int partitionCount,
       List<RecordPosition> firstRecords) {}
 
-  static ClusterOverview describeSample(HealthMonitor.Sample sample, int nodeId) {
+  static ClusterOverview describeSample(
+      HealthMonitor.Sample sample, int nodeId, Predicate<String> isTopicVisible) {
     ClusterSurvey survey = sample.survey();
     ClusterStatus cluster = survey.cluster();
     return new ClusterOverview(
@@ -77,7 +79,9 @@ record ClusterOverview(
         cluster.getElectedLeaders(),
         survey.nodes().stream().map(node -> describeNode(cluster, node)).toList(),
         LatencyHistogram.getBoundSeconds(),
-        survey.blockers().stream().map(ClusterOverview::describeBlocker).toList());
+        survey.blockers().stream()
+            .map(blocker -> describeBlocker(blocker, isTopicVisible))
+            .toList());
   }
 
   private static NodeReport describeNode(ClusterStatus cluster, ClusterSurvey.Node node) {
@@ -101,13 +105,17 @@ record ClusterOverview(
                 node.health() == null ? null : node.health().calls()));
   }
 
-  private static BlockerReport describeBlocker(ClusterSurvey.Blocker blocker) {
+  private static BlockerReport describeBlocker(
+      ClusterSurvey.Blocker blocker, Predicate<String> isTopicVisible) {
     OpenTransaction open = blocker.transaction();
     return new BlockerReport(
         open.handle().toString(),
         blocker.owner(),
         open.age().toMillis(),
-        open.firstRecords().size(),
-        open.firstRecords().stream().limit(MAX_POSITION_COUNT).toList());
+        open.firstRecords().size() + open.hiddenPartitionCount(),
+        open.firstRecords().stream()
+            .filter(position -> isTopicVisible.test(position.topic()))
+            .limit(MAX_POSITION_COUNT)
+            .toList());
   }
 }

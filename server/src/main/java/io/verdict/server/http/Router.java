@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.server.security.MetadataFilter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -86,14 +87,25 @@ final class Router {
           toJson(
               authorizeDescribe(principal)
                   .thenCompose(unused -> health.getSample())
-                  .thenApply(
-                      sample ->
-                          ClusterOverview.describeSample(sample, node.getIdentity().nodeId())));
+                  .thenCompose(sample -> describeSample(sample, principal)));
       case "/metrics" ->
           authorizeDescribe(principal)
               .thenCompose(unused -> MetricsReport.collectMetrics(node, health));
       default -> throw new HttpError(404, "UNKNOWN_PATH", "No such path; see /openapi.yaml");
     };
+  }
+
+  /** The survey has the node's permissions, so its topics are filtered for the requester. */
+  private CompletableFuture<ClusterOverview> describeSample(
+      HealthMonitor.Sample sample, String principal) {
+    return node.queryFirstLoop(
+        loop -> {
+          MetadataFilter filter =
+              new MetadataFilter(
+                  loop.context().authorizer(), loop.context().cluster().getMetadata(), principal);
+          return ClusterOverview.describeSample(
+              sample, node.getIdentity().nodeId(), filter::isVisible);
+        });
   }
 
   private OutcomeApi createOutcomeApi(Request request) {

@@ -13,6 +13,7 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.PartitionSummary;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
@@ -23,6 +24,7 @@ import io.verdict.server.identity.ForeignNodes;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
+import io.verdict.server.security.MetadataFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -76,6 +78,8 @@ record HealthRequests(LoopQueries loops, LogStore logStore, ForeignNodes foreign
             .sorted()
             .toList();
     boolean isController = controllerIds.contains(context.identity().nodeId());
+    MetadataFilter filter =
+        new MetadataFilter(context.authorizer(), metadata, connection.getPeer().principal());
     connection.send(
         new GroupStates(
             request.requestId(),
@@ -95,7 +99,11 @@ record HealthRequests(LoopQueries loops, LogStore logStore, ForeignNodes foreign
             (int)
                 IntStream.rangeClosed(0, description.shardCount())
                     .filter(groupId -> !context.cluster().hasQuorum(groupId))
-                    .count()));
+                    .count(),
+            isController
+                ? PartitionSummary.countPartitions(
+                    metadata, filter::isVisible, context.cluster()::hasQuorum)
+                : null));
   }
 
   private static void addCalls(LoopMetrics metrics, CallReport report) {

@@ -118,9 +118,8 @@ public final class MetadataFeed {
           MetadataDelta visible =
               new MetadataFilter(authorizer, image, peer.principal())
                   .filterDelta(
-                      MetadataDelta.CODEC
-                          .decode(update.delta())
-                          .limitToVersion(peer.wireVersion()));
+                      MetadataDelta.CODEC.decode(update.delta()).limitToVersion(peer.wireVersion()),
+                      peer.wireVersion());
           return new MetadataUpdate(
               update.baseVersion(), update.version(), MetadataDelta.CODEC.encode(visible));
         });

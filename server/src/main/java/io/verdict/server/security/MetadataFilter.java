@@ -12,6 +12,7 @@ import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import java.util.ArrayList;
@@ -40,24 +41,28 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
         delta.changes().stream().filter(change -> !(change instanceof AccessChange)).toList());
   }
 
-  public MetadataDelta filterDelta(MetadataDelta delta) {
+  public MetadataDelta filterDelta(MetadataDelta delta, int wireVersion) {
+    // An older client rejects a setting that it does not know.
+    Map<String, String> hiddenConfigs =
+        wireVersion >= Versions.V3 ? TopicMetadata.HIDDEN_CONFIGS : Map.of();
     List<Change> changes = new ArrayList<>();
     for (Change change : removeAccessChanges(delta).changes()) {
       if (authorizer.isUnrestricted(principal)) {
         changes.add(change);
       } else {
-        addVisiblePart(change, changes);
+        addVisiblePart(change, hiddenConfigs, changes);
       }
     }
     return new MetadataDelta(changes);
   }
 
-  private void addVisiblePart(Change change, List<Change> changes) {
+  private void addVisiblePart(
+      Change change, Map<String, String> hiddenConfigs, List<Change> changes) {
     if (change instanceof SetTopic set) {
       TopicMetadata topic = set.topic();
-      if (isVisible(topic)) {
+      if (isVisible(topic.name())) {
         Map<String, String> configs =
-            isAllowed(Operation.DESCRIBE_CONFIGS, topic) ? topic.configs() : Map.of();
+            isAllowed(Operation.DESCRIBE_CONFIGS, topic.name()) ? topic.configs() : hiddenConfigs;
         changes.add(
             new SetTopic(
                 new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
@@ -87,18 +92,18 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
     }
   }
 
-  private boolean isVisible(int groupId) {
+  public boolean isVisible(int groupId) {
     PartitionMetadata partition = metadata.getPartition(groupId);
     TopicMetadata topic = partition == null ? null : metadata.getTopic(partition.topicId());
-    return topic != null && isVisible(topic);
+    return topic != null && isVisible(topic.name());
   }
 
   /** A producer routes consumer offsets by the placement of the offsets topic. */
-  private boolean isVisible(TopicMetadata topic) {
-    return topic.name().equals(OffsetsTopic.NAME) || isAllowed(Operation.DESCRIBE, topic);
+  public boolean isVisible(String topicName) {
+    return topicName.equals(OffsetsTopic.NAME) || isAllowed(Operation.DESCRIBE, topicName);
   }
 
-  private boolean isAllowed(Operation operation, TopicMetadata topic) {
-    return authorizer.isAllowed(principal, operation, ResourceType.TOPIC, topic.name());
+  private boolean isAllowed(Operation operation, String topicName) {
+    return authorizer.isAllowed(principal, operation, ResourceType.TOPIC, topicName);
   }
 }

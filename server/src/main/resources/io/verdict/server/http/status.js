@@ -63,8 +63,9 @@ function createBlockerRow(blocker) {
   });
   const positions = blocker.first_records.map((first) => `${first.topic}-${first.partition} @ ${first.offset}`);
   const omittedCount = blocker.partition_count - positions.length;
-  return createRow(blocker.handle, link, blocker.owner, formatDuration(blocker.age_ms),
-    positions.join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : ""));
+  const partitions = positions.length === 0 ? `${omittedCount} that you may not describe`
+    : positions.join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+  return createRow(blocker.handle, link, blocker.owner, formatDuration(blocker.age_ms), partitions);
 }
 
 function createNodeRow(node, problems) {

@@ -54,7 +54,7 @@ class ClusterSurveyTest {
             11,
             createStatus(11, 0),
             null,
-            new GroupStates(0, List.of(), List.of(1, 2), 1, null, 0, List.of(), 0));
+            new GroupStates(0, List.of(), List.of(1, 2), 1, null, 0, List.of(), 0, null));
 
     assertThat(
             new Diagnosis(
@@ -78,7 +78,7 @@ class ClusterSurveyTest {
             1,
             createStatus(1, 0),
             null,
-            new GroupStates(0, List.of(), List.of(1), 1, null, 0, List.of(), 1));
+            new GroupStates(0, List.of(), List.of(1), 1, null, 0, List.of(), 1, null));
 
     assertThat(new Diagnosis(createSurvey(0, node)).getProblems())
         .extracting(Problem::kind)
@@ -112,7 +112,7 @@ class ClusterSurveyTest {
         createStatus(nodeId, groups.size()),
         null,
         new GroupStates(
-            0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null, 0, List.of(), 0));
+            0, groups, List.of(1), 1, nodeId == 1 ? PARTITION_IDS : null, 0, List.of(), 0, null));
   }
 
   private static ClusterSurvey.Node createOlderController(int ledGroupCount) {
