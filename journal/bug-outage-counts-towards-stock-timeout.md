@@ -7,8 +7,9 @@
   measurement included its outages too. A leader logs the remaining time every 5 s, and the shard left the timeout to any partition that inquired.
 - **Fix:** every replica extends the deadline during an outage of the partition or the shard, and by its own pauses (`TimeoutSuspender`).
   The shard excludes its own outages, and aborts an expired transaction whether or not a partition inquires.
-- **A regression,** found by an independent reviewer: the first version took the partition's quorum only from the metadata, so a failed
-  replica that was still being added suspended the timeout indefinitely. A leader now uses its own quorum too.
+- **Two regressions,** found by an independent reviewer: the first version took the partition's quorum only from the metadata, so a failed
+  replica that was still being added suspended the timeout indefinitely. A leader now uses its own quorum too. And it counted
+  every short pause as an outage; now only one beyond the broker timeout does.
 - **Cost:** after an outage, an abandoned transaction blocks readers for its remaining time. Brokers scan their open transactions each second.
 - **Limits:** an outage counts until it is detected, for about 3 s. A native transaction's timeout, which its producer enforces too, is not extended.
 - **Tests:** `StockTransactionTimeoutTest`.

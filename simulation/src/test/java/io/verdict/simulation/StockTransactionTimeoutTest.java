@@ -4,6 +4,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.Versions;
+import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -22,9 +25,9 @@ class StockTransactionTimeoutTest {
   private static final Duration TIMEOUT = ofSeconds(60);
   private static final Duration OUTAGE_DURATION = ofSeconds(90);
 
-  private final Scenario scenario = Scenario.startCluster(ClusterPlan.createDefault(3, 3, 1));
-  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
-  private final InitProducerIdResponseData producer =
+  private Scenario scenario = Scenario.startCluster(ClusterPlan.createDefault(3, 3, 1));
+  private BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+  private InitProducerIdResponseData producer =
       client.initializeProducer(TRANSACTIONAL_ID, TIMEOUT);
 
   @BeforeEach
@@ -112,6 +115,33 @@ class StockTransactionTimeoutTest {
     scenario.runFor(TIMEOUT);
 
     assertThat(leader.findPartition(getGroupId()).getLastStableOffset()).isEqualTo(1);
+  }
+
+  /** In cluster version 2 only the partition enforces the timeout. */
+  @Test
+  void includesPausesOfHealthyBrokers() {
+    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
+    var components =
+        new ComponentConfigs(
+            StorageConfig.TINY,
+            defaults.raft(),
+            defaults
+                .controller()
+                .withSettings(Versions.V2, defaults.controller().minBalancedWriteRate()),
+            defaults.coordinator(),
+            defaults.broker());
+    scenario = Scenario.startCluster(new ClusterPlan(3, 3, 0, 3, 1, components));
+    client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    producer = client.initializeProducer(TRANSACTIONAL_ID, TIMEOUT);
+    beginTransaction();
+
+    for (int round = 0; round < 375; round++) {
+      scenario.cluster.brokers.forEach(
+          broker -> broker.getProcess().pauseFor(Duration.ofMillis(100)));
+      scenario.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 
   /** Stops all of {@code nodes} but the first, and restarts them after the outage. */

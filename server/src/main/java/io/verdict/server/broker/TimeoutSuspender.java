@@ -3,6 +3,7 @@ package io.verdict.server.broker;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.timing.ReplicationTiming;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,13 +17,11 @@ final class TimeoutSuspender {
   private final Clock clock;
   private final ClusterView cluster;
   private long lastMonotonicNanos;
-  private long lastActiveNanos;
 
   TimeoutSuspender(Clock clock, ClusterView cluster) {
     this.clock = clock;
     this.cluster = cluster;
     lastMonotonicNanos = clock.getMonotonicNanos();
-    lastActiveNanos = clock.getActiveNanos();
   }
 
   /** Must precede each check of the deadlines, which a pause may have exceeded. */
@@ -32,9 +31,11 @@ final class TimeoutSuspender {
     if (elapsedNanos < INTERVAL_NANOS) {
       return;
     }
-    long activeNanos = clock.getActiveNanos() - lastActiveNanos;
     lastMonotonicNanos = nowNanos;
-    lastActiveNanos += activeNanos;
+    // A shorter pause does not make a broker count as down.
+    boolean wasPaused =
+        elapsedNanos - INTERVAL_NANOS
+            > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
     for (Partition partition : partitions) {
       for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
         if (!transaction.isNative) {
@@ -42,8 +43,9 @@ final class TimeoutSuspender {
           boolean isAvailable =
               (partition.getReplica().hasQuorum() || cluster.hasQuorum(partition.getGroupId()))
                   && cluster.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()));
-          long outageNanos = isAvailable ? elapsedNanos - activeNanos : elapsedNanos;
-          transaction.deadlineNanos += Math.min(outageNanos, nowNanos - transaction.openNanos);
+          if (wasPaused || !isAvailable) {
+            transaction.deadlineNanos += Math.min(elapsedNanos, nowNanos - transaction.openNanos);
+          }
         }
       }
     }
