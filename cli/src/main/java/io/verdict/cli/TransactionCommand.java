@@ -161,8 +161,7 @@ final class TransactionCommand {
     Handle handle = Handle.parse(PastedText.stripDelimiters(handleText));
     try (VerdictAdmin admin = client.openAdmin()) {
       if (handle instanceof KeyHandle keyHandle) {
-        handle.checkCluster(admin.describeCluster().clusterId());
-        return OutcomeReport.describeKey(admin.lookupKey(keyHandle.key())).printReport(output);
+        return OutcomeReport.describeKey(admin.lookupKeyHandle(keyHandle)).printReport(output);
       }
       return OutcomeReport.describeStatus(admin.getStatus((TransactionHandle) handle))
           .printReport(output);

@@ -77,6 +77,11 @@ class BackupIT {
     Instant lostTime = Instant.now();
     String lost = getField(commitKey("lost"), "handle");
     String lostStock = commitWithStockProducer();
+    String lostKeyHandle =
+        getField(
+            cluster.runClientCommand(
+                "txn", "commit", "--key=lost", "--record=missing::lost", "--json"),
+            "handle");
 
     cluster.processes().killCluster();
     assertThat(restoreNode(1).error()).contains("is not empty");
@@ -102,6 +107,10 @@ class BackupIT {
     }
     assertThat(getField(commitKey("lost", "--key-created-at=" + lostTime), "reason"))
         .isEqualTo("OUTCOME_LOST");
+    assertThat(lostKeyHandle).startsWith("key");
+    assertThat(cluster.runClientCommand("txn", "status", lostKeyHandle).error())
+        .contains("OUTCOME_LOST");
+    assertWithheld(http.getStatus(lostKeyHandle), "OUTCOME_LOST");
     String lookup = cluster.runClientCommand("txn", "lookup", "--key", "lost", "--json").output();
     String interval = new ObjectMapper().readTree(lookup).path("lost_intervals").path(0).asText();
     List<String> bounds = Splitter.on('/').splitToList(interval);

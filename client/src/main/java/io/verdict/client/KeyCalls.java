@@ -7,6 +7,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
@@ -57,6 +58,24 @@ record KeyCalls(AdminSession session, Clock clock) {
         response ->
             convertStatus(
                 call, handle.key(), response, status -> call.complete(toOutcome(handle, status))));
+  }
+
+  void lookupHandle(Call<KeyStatus> call, KeyHandle handle) {
+    handle.checkCluster(session.getDescription().clusterId());
+    call.runWithMetadata(
+        () ->
+            sendRequest(
+                call,
+                handle.key(),
+                requestId ->
+                    session.cluster.getMetadata().getClusterVersion() >= Versions.V3
+                        ? new LookupKeyHandle(
+                            requestId,
+                            handle.key(),
+                            handle.logTimeMillis(),
+                            handle.hasCreationTime())
+                        : new LookupKey(requestId, handle.key()),
+                response -> convertStatus(call, handle.key(), response, call::complete)));
   }
 
   void queryKey(Call<KeyStatus> call, String key, @Nullable Instant creationTime, boolean resolve) {

@@ -4,6 +4,7 @@ import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Handle;
+import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.time.Instant;
@@ -133,6 +134,20 @@ public final class VerdictAdmin implements OutcomeResolver {
     Limits.checkKey("idempotencyKey", idempotencyKey);
     return startCall(
         (calls, call) -> calls.keys.queryKey(call, idempotencyKey, keyCreationTime, false));
+  }
+
+  /**
+   * Returns the state of the key of {@code handle}, without deciding it. From cluster version 3 on,
+   * it fails with {@code EXPIRED} or {@code OUTCOME_LOST} if the state does not reach back to the
+   * handle.
+   */
+  public KeyStatus lookupKeyHandle(KeyHandle handle) {
+    return awaitCall(() -> lookupKeyHandleAsync(handle));
+  }
+
+  /** The asynchronous form of {@link #lookupKeyHandle}. */
+  public CompletableFuture<KeyStatus> lookupKeyHandleAsync(KeyHandle handle) {
+    return startCall((calls, call) -> calls.keys.lookupHandle(call, handle));
   }
 
   /**

@@ -233,6 +233,15 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage, Forwardable {}
 
   /**
+   * As {@link LookupKey}, but refused where a resolution of the handle would be. Needs cluster
+   * version 3.
+   */
+  @Tag(135)
+  record LookupKeyHandle(
+      long requestId, String key, long handleLogTimeMillis, boolean hasCreationTime)
+      implements CoordinatorMessage, Forwardable {}
+
+  /**
    * Asks which commits a shard may no longer store. That only grows, so it also bounds earlier
    * answers.
    */

@@ -32,6 +32,7 @@ import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
 import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
@@ -268,6 +269,10 @@ public final class Coordinator {
             routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
     dispatcher.register(
         ResolveKey.class,
+        (connection, message) ->
+            routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
+    dispatcher.register(
+        LookupKeyHandle.class,
         (connection, message) ->
             routeKeyRequest(connection, message, KeyRequest.fromMessage(message)));
     dispatcher.register(

@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
@@ -22,6 +23,16 @@ record KeyRequest(
   static KeyRequest fromMessage(LookupKey message) {
     return new KeyRequest(
         message.requestId(), message.key(), false, ResolveKey.NO_HANDLE, 0, false);
+  }
+
+  static KeyRequest fromMessage(LookupKeyHandle message) {
+    return new KeyRequest(
+        message.requestId(),
+        message.key(),
+        false,
+        message.handleLogTimeMillis(),
+        0,
+        message.hasCreationTime());
   }
 
   static KeyRequest fromMessage(ResolveKey message) {

@@ -91,7 +91,7 @@ final class OutcomeApi {
         .thenCompose(
             unused -> {
               if (handle instanceof KeyHandle key) {
-                return admin.get().lookupKeyAsync(key.key()).thenApply(this::describeKey);
+                return admin.get().lookupKeyHandleAsync(key).thenApply(this::describeKey);
               }
               return admin
                   .get()

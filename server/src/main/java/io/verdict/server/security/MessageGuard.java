@@ -50,6 +50,7 @@ import io.verdict.protocol.message.CoordinatorMessage.GetTransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.GetTransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerDescriptions;
@@ -211,6 +212,11 @@ public final class MessageGuard {
         (query, error) -> createKeyRefusal(query.requestId(), error));
     addRule(
         LookupKey.class,
+        (principal, lookup) ->
+            authorizer.authorizeRequest(principal, DESCRIBE, IDEMPOTENCY_KEY, lookup.key()),
+        (lookup, error) -> createKeyRefusal(lookup.requestId(), error));
+    addRule(
+        LookupKeyHandle.class,
         (principal, lookup) ->
             authorizer.authorizeRequest(principal, DESCRIBE, IDEMPOTENCY_KEY, lookup.key()),
         (lookup, error) -> createKeyRefusal(lookup.requestId(), error));
