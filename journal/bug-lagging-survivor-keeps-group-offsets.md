@@ -10,5 +10,4 @@
   and a gap of fixed length, which a second loss would repeat.
 - **Cost:** a log entry and a snapshot format. Lag is about 10^15 until a group commits beyond the gap, and a reader that advances by fixed offset ranges must be moved past it.
 - **Limits:** it needs cluster version 3. A second loss of one partition assumes that the clock has advanced, by a microsecond per record.
-  A restore from a backup still reuses offsets: it rolls the groups' offsets back too, but not those stored elsewhere.
 - **Test:** `OffsetRecoveryTest`. Its three former cases expected a rewind to 0. They now expect every new record from the consumer's offset, and fail without the skip.

@@ -3,6 +3,7 @@ package io.verdict.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
@@ -33,6 +34,35 @@ class RestoredMetadataTest {
       restartNodes();
       assertThat(getLeaderEpoch()).isBetween(restoredEpoch, restoredEpoch + 10);
     }
+  }
+
+  /** A reader's checkpoint outside the cluster is not rolled back by a restore. */
+  @Test
+  void noRestoreReusesTheOffsetOfALostRecord() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    commitRecord(clients, "stored");
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    restartNodes();
+    long lostOffset = commitRecord(clients, "lost");
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      backup.replaceDisks(scenario.cluster.nodes);
+      restartNodes();
+      long offset = commitRecord(clients, "restored" + restoreCount);
+      assertThat(offset).isGreaterThan(lostOffset);
+      restartNodes();
+      lostOffset = commitRecord(clients, "restarted" + restoreCount);
+      assertThat(lostOffset).isEqualTo(offset + 1);
+    }
+  }
+
+  /** Returns the record's offset. */
+  private static long commitRecord(OutcomeClients clients, String key) {
+    var producer = clients.openProducer(null);
+    var committed = (Committed) clients.commitKey(producer, key, clients.getNow());
+    clients.waitFor(producer.closeAsync());
+    return committed.positions().get(0).offset();
   }
 
   private void restartNodes() {

@@ -1,6 +1,7 @@
 package io.verdict.protocol.metadata;
 
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.transaction.Limits;
 import java.util.List;
 import java.util.UUID;
 
@@ -29,6 +30,12 @@ public record PartitionMetadata(
     int leaderEpoch) {
   /** A log whose first entry has this leader epoch, or a later one, replaces a lost log. */
   public static final int MIN_RECREATION_EPOCH = 10_000;
+
+  /**
+   * A restore skips at least this many leader epochs, far more than a recovery of the metadata log.
+   * So its first leader knows that later records are lost.
+   */
+  public static final int MIN_RESTORE_EPOCH_COUNT = 10 * Limits.SKIPPED_EPOCH_COUNT;
 
   /** Returns whether replicas that are not among the targets still have to be removed. */
   public boolean isReassigning() {

@@ -437,7 +437,10 @@ public final class Partition {
       boolean replacesLostLog =
           replica.getLastIndex() == 0
               && replica.getTerm() >= PartitionMetadata.MIN_RECREATION_EPOCH;
-      return replacesLostLog ? createRecoveryCommand() : null;
+      boolean isRestored =
+          replica.getTerm() - replica.getMaxEntryTerm(replica.getLastIndex())
+              >= PartitionMetadata.MIN_RESTORE_EPOCH_COUNT;
+      return replacesLostLog || isRestored ? createRecoveryCommand() : null;
     }
 
     @Override

@@ -6,7 +6,6 @@ import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.protocol.transaction.Limits;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +36,8 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
           partition.groupId(),
           partition.leaderId(),
           partition.leaderIncarnationId(),
-          skipValues(partition.leaderEpoch(), Limits.SKIPPED_EPOCH_COUNT + ageSeconds));
+          skipValues(
+              partition.leaderEpoch(), PartitionMetadata.MIN_RESTORE_EPOCH_COUNT + ageSeconds));
     }
     List<Change> changes = partitions.toChanges();
     changes.add(
