@@ -1,10 +1,13 @@
-# An old copy makes a current disk discard its logs (open)
+# An old copy made a current disk discard its logs (partly open)
 
 - **Found by:** simulation seed 6428. It was taken for a rollback without a witness, and the simulation avoided it. A review of the [changed tests](changed-tests.md) scripted it.
-- **Shows:** every node's disk is replaced in turn. Node A is then restored from a copy of its former disk, and rejoins. Later, node B is restored from a younger copy of its
+- **Showed:** every node's disk is replaced in turn. Node A is then restored from a copy of its former disk, and rejoins. Later, node B is restored from a younger copy of its
   former disk. A halts as an "old copy" and sets its logs aside. With B, two of three replicas are gone, although only one node was touched. The cluster stops, and needs `verdict recover`.
 - **Cause:** A rejoins under its former directory id, because no current disk remembers that id. B's copy does, with a position of the run that A's rollback abandoned.
-- **Considered, not built:** retiring a directory as soon as its node appears with another one would destroy the real disk after a start without its volume. A fix needs a
-  node to take a new directory id when it learns that its directory was replaced, before it is promoted again.
-- **Avoid it** as the manual says: replace a single node's disk with an empty one, never with a copy.
-- **Test, expected to fail:** `NodeIdentityTest.keepsItsMajorityWhenCopiesOfTwoReplacedDisksReturn`.
+- **Fix:** a witness tells a starting node if it has seen only another directory under that node id. If no witness knows the directory, the node takes a new directory id,
+  so no later evidence applies to it. It keeps its logs, and forgets what it has witnessed, which would vouch for other copies of the same age.
+- **Rejected:** retiring a directory as soon as its node appears with another one, which would destroy the real disk after a start without its volume.
+- **Cost:** a message of wire version 3. A group whose majority needs the votes of such a directory needs `verdict recover`, which can continue from the kept log.
+- **Open:** a witness counts only the directories that it has seen since its own start. With stored ones, a witness that is itself an old copy could take the votes
+  of a current directory, which is the same harm.
+- **Test:** `NodeIdentityTest.keepsItsMajorityWhenCopiesOfTwoReplacedDisksReturn`; `keepsItsMajorityWhenCopiesReturnAfterARestartOfTheWitnesses` is expected to fail.

@@ -157,8 +157,17 @@ class NodeIdentityTest {
 
   /** No current disk knows either copy, and the second copy has evidence against the first. */
   @Test
-  @ExpectedToFail("old-copy-discards-a-current-disk: a replaced directory rejoins with its old id")
   void keepsItsMajorityWhenCopiesOfTwoReplacedDisksReturn() {
+    checkReturnOfTwoCopies(/* restartsWitnesses= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("old-copy-discards-a-current-disk: a restarted witness has seen no replacement")
+  void keepsItsMajorityWhenCopiesReturnAfterARestartOfTheWitnesses() {
+    checkReturnOfTwoCopies(/* restartsWitnesses= */ true);
+  }
+
+  private static void checkReturnOfTwoCopies(boolean restartsWitnesses) {
     Scenario scenario = Scenario.startClusterWithTinyStorage();
     List<SimulatedNode> nodes = scenario.cluster.nodes;
     SimulatedNode.Backup firstBackup = nodes.get(0).createBackup();
@@ -172,6 +181,9 @@ class NodeIdentityTest {
 
     nodes.get(0).expectHalt("old copy");
     nodes.get(0).restoreBackup(firstBackup);
+    if (restartsWitnesses) {
+      nodes.subList(1, nodes.size()).forEach(node -> restartNode(scenario, node));
+    }
     commitAfterRebuild(scenario);
     nodes.get(1).restoreBackup(secondBackup);
     nodes.get(1).startProcess();

@@ -66,6 +66,13 @@ public sealed interface LossMessage extends Message {
   @Tag(11)
   record HistoryConflict() implements LossMessage, NodeOnly {}
 
+  /**
+   * Precedes the answer to a starting node. The sender has never witnessed its directory, but
+   * another one with its node id.
+   */
+  @Tag(12)
+  record DirectoryReplaced() implements LossMessage, NodeOnly {}
+
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}
 

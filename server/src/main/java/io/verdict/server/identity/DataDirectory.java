@@ -174,6 +174,14 @@ public final class DataDirectory {
     storage = recoverStorage();
   }
 
+  /**
+   * Gives up this directory's votes, and keeps its logs. If it is an undetected old copy, a witness
+   * that returns later then cannot discard what it stores from now on.
+   */
+  void renewDirectoryId() throws IOException {
+    writeIdentity(identity.withDirectoryId(createDirectoryId()));
+  }
+
   private NodeStorage recoverStorage() throws IOException {
     // A run is recorded only after its storage has a checkpoint.
     if (!identity.endPositions().isEmpty() && !disk.exists(CHECKPOINT_DIRECTORY)) {

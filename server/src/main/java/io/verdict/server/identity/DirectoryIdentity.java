@@ -76,6 +76,10 @@ record DirectoryIdentity(
     return new DirectoryIdentity(nodeId, directoryId, joinedFounding, endPositions, suspect);
   }
 
+  DirectoryIdentity withDirectoryId(long newDirectoryId) {
+    return new DirectoryIdentity(nodeId, newDirectoryId, founding, endPositions, suspect);
+  }
+
   DirectoryIdentity markSuspect() {
     return new DirectoryIdentity(nodeId, directoryId, founding, endPositions, true);
   }

@@ -1,6 +1,7 @@
 package io.verdict.server.identity;
 
 import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.LossMessage.DirectoryReplaced;
 import io.verdict.protocol.message.LossMessage.ExcludeRuns;
 import io.verdict.protocol.message.LossMessage.RestoreNotice;
 import io.verdict.protocol.message.Message;
@@ -69,6 +70,7 @@ public final class StartupCheck {
   private final int shardCount;
   private final int nodeId;
   private final int founderId;
+  private final boolean hasJoinedEarlier;
   private final Map<Integer, Query> queries = new LinkedHashMap<>();
   private Consumer<Founding> onComplete = unused -> {};
   private long startNanos;
@@ -82,6 +84,8 @@ public final class StartupCheck {
   private final Set<Integer> conflictingControllerIds = new TreeSet<>();
 
   private boolean oldCopy;
+  private boolean isReplaced;
+  private boolean isWitnessed;
   private boolean complete;
 
   /** Prepares a check; {@code shardCount} is used only if this node founds the cluster. */
@@ -106,6 +110,7 @@ public final class StartupCheck {
     nodeId = directory.getNodeIdentity().nodeId();
     founderId = controllers.stream().mapToInt(Controller::nodeId).min().orElseThrow();
     founding = directory.getFounding();
+    hasJoinedEarlier = founding != null;
     Map<Integer, Address> addresses = witnesses.getAddresses();
     controllers.forEach(controller -> addresses.put(controller.nodeId(), controller.address()));
     addresses.remove(nodeId);
@@ -265,10 +270,16 @@ public final class StartupCheck {
     complete = true;
     queries.values().forEach(Query::close);
     boolean setAside = oldCopy;
+    boolean needsNewId = hasJoinedEarlier && isReplaced && !isWitnessed;
     worker.submit(
         () -> {
           if (setAside) {
             directory.becomeNewMember();
+          } else if (needsNewId) {
+            LOG.warn("No witness knows this replaced data directory; it rejoins as a new member");
+            // Its evidence would vouch for other copies of the same age.
+            witnesses.clearEvidence();
+            directory.renewDirectoryId();
           }
           if (directory.getFounding() == null) {
             directory.joinCluster(finalFounding);
@@ -331,6 +342,7 @@ public final class StartupCheck {
         Witness.refuseOtherHistory(source);
         return;
       }
+      isReplaced |= message instanceof DirectoryReplaced;
       if (message instanceof ExcludeRuns runs) {
         runs.incarnationIds().forEach(directory::excludeRun);
       }
@@ -356,6 +368,7 @@ public final class StartupCheck {
         oldCopy = true;
       }
       answeredBy = node;
+      isWitnessed |= answer.evidence() != null;
       reportedFounding = answer.founding();
       if (founding == null
           && reportedFounding != null

@@ -2,6 +2,7 @@ package io.verdict.server.identity;
 
 import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.ControllerMessage.ProtocolError;
+import io.verdict.protocol.message.LossMessage.DirectoryReplaced;
 import io.verdict.protocol.message.LossMessage.ExcludeRuns;
 import io.verdict.protocol.message.LossMessage.HistoryConflict;
 import io.verdict.protocol.message.LossMessage.RestoreNotice;
@@ -117,6 +118,9 @@ public final class Witness implements PositionWitness {
     List<Long> excludedIds = directory.listExcludedRuns();
     if (!excludedIds.isEmpty() && connection.supportsVersion(Versions.V3)) {
       connection.send(new ExcludeRuns(excludedIds));
+    }
+    if (store.isReplaced(getNode(connection)) && connection.supportsVersion(Versions.V3)) {
+      connection.send(new DirectoryReplaced());
     }
     connection.send(
         new StartupAnswer(directory.getFounding(), store.getEvidence(getNode(connection))));

@@ -8,7 +8,9 @@ import io.verdict.runtime.Disk;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The latest WAL position that this node has seen of each other directory. Thread-safe. */
@@ -21,6 +23,10 @@ public final class WitnessStore {
   private final Disk disk;
   private final Map<Long, Evidence> evidenceByDirectoryId = new TreeMap<>();
   private final Map<Integer, Address> addressByNodeId = new TreeMap<>();
+
+  /** Not stored, since an old copy of this store would take a current directory for replaced. */
+  private final Set<Integer> witnessedNodeIds = new TreeSet<>();
+
   private boolean dirty;
 
   record Contents(
@@ -41,12 +47,23 @@ public final class WitnessStore {
     return evidenceByDirectoryId.get(node.directoryId());
   }
 
+  /** Returns whether only another directory has reported under the id of {@code node}. */
+  synchronized boolean isReplaced(NodeIdentity node) {
+    return getEvidence(node) == null && witnessedNodeIds.contains(node.nodeId());
+  }
+
+  synchronized void clearEvidence() {
+    evidenceByDirectoryId.clear();
+    dirty = true;
+  }
+
   /** Returns the nodes that exchanged positions with this one, and so are its witnesses too. */
   synchronized Map<Integer, Address> getAddresses() {
     return new TreeMap<>(addressByNodeId);
   }
 
   synchronized void recordAddress(int nodeId, Address address) {
+    witnessedNodeIds.add(nodeId);
     dirty |= !address.equals(addressByNodeId.put(nodeId, address));
   }
 
