@@ -88,7 +88,8 @@ final class RecoverCommand implements Callable<Integer> {
     if (groupId == GroupIds.METADATA) {
       return "Metadata log: the latest topics, settings, users and ACLs may be lost, so retention"
           + " and compaction stop until you set them again with `verdict topic alter`."
-          + " Restart every broker and client afterwards.";
+          + " Restart every broker and client afterwards. Then run `verdict recover` again,"
+          + " which lists the partitions that wait for a broker that no survivor knows.";
     }
     return GroupIds.isPartition(groupId)
         ? "Partitions: the latest records may be lost, so a committed transaction may be"

@@ -193,7 +193,7 @@ final class AdminCalls {
       Call<List<NodeMessage.GroupWithoutMajority>> call,
       int nodeId,
       Map<Integer, Long> directoryIds,
-      @Nullable List<Integer> groupIds,
+      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
       boolean apply) {
     askNode(
         call,
@@ -201,9 +201,9 @@ final class AdminCalls {
         requestId -> {
           NodeMessage.RecoverGroups request =
               new NodeMessage.RecoverGroups(requestId, directoryIds, apply);
-          return groupIds == null
+          return generationsByGroupId == null
               ? request
-              : new NodeMessage.RecoverListedGroups(request, groupIds);
+              : new NodeMessage.RecoverListedGroups(request, generationsByGroupId);
         },
         response -> call.complete(((NodeMessage.RecoveryReport) response).groups()));
   }

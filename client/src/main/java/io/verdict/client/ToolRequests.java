@@ -66,17 +66,18 @@ public record ToolRequests(VerdictAdmin admin) {
    * of their disks. With {@code apply} they continue without them, which may lose committed data.
    *
    * @param directoryIds the directory id in the status of each running node
-   * @param groupIds the groups to examine; null for a node of an older release, which examines all
+   * @param generationsByGroupId the groups to examine, as in {@link
+   *     NodeMessage.RecoverListedGroups}; null for a node of an older release, which examines all
    */
   public CompletableFuture<List<NodeMessage.GroupWithoutMajority>> recoverGroups(
       int nodeId,
       Map<Integer, Long> directoryIds,
-      @Nullable List<Integer> groupIds,
+      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
       boolean apply) {
     Map<Integer, Long> copy = new TreeMap<>(directoryIds);
-    List<Integer> groupIdCopy = groupIds == null ? null : List.copyOf(groupIds);
-    return admin.startCall(
-        (calls, call) -> calls.recoverGroups(call, nodeId, copy, groupIdCopy, apply));
+    Map<Integer, Map<Integer, Long>> groups =
+        generationsByGroupId == null ? null : new TreeMap<>(generationsByGroupId);
+    return admin.startCall((calls, call) -> calls.recoverGroups(call, nodeId, copy, groups, apply));
   }
 
   /** Lists one node's replicas. The result is empty for a node of an older release. */

@@ -10,7 +10,9 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
+import io.verdict.protocol.metadata.AdminOperation.DeleteTopic;
 import io.verdict.protocol.metadata.AdminOperation.DrainBroker;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
@@ -339,6 +341,34 @@ class MetadataRecoveryTest {
   @Test
   @ExpectedToFail("recover-commits-overwritten-topic-creation: a replica stores no topic id")
   void keepsLostTopicApartFromAnOverwrittenCreation() throws IOException {
+    List<SimulatedNode> lostNodes = logOnlyOnLeader(new CreateTopic("refunds", 1, 3, Map.of()));
+    waitFor(openAdmin().performOperationAsync(new CreateTopic("payments", 1, 3, Map.of())));
+    commitRecords("payments");
+    lostNodes.forEach(SimulatedNode::eraseDisk);
+    startNodes();
+
+    assertThat(recoverCluster().unknownPartitions()).hasSize(1);
+    assertThat(new OutcomeClients(scenario).countRecords(getGroupId("__recovered-1")))
+        .isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("recover-commits-overwritten-topic-creation: the whole log is committed")
+  void keepsTopicDespiteAnOverwrittenDeletion() throws IOException {
+    int groupId = createTopic("payments", 3);
+    List<SimulatedNode> lostNodes = logOnlyOnLeader(new DeleteTopic("payments"));
+    commitRecords("payments");
+    lostNodes.forEach(SimulatedNode::eraseDisk);
+    startNodes();
+
+    recoverCluster();
+
+    assertThat(getMetadata().getTopic("payments")).isNotNull();
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+  }
+
+  /** Kills the metadata leader, and returns the other controllers, which continue without it. */
+  private List<SimulatedNode> logOnlyOnLeader(AdminOperation operation) {
     SimulatedNode survivor = requireNonNull(scenario.cluster.findLeader(GroupIds.METADATA));
     List<SimulatedNode> lostNodes =
         scenario.cluster.controllers.stream().filter(node -> !node.equals(survivor)).toList();
@@ -349,27 +379,77 @@ class MetadataRecoveryTest {
             message instanceof RaftMessage.Append append && append.groupId() == GroupIds.METADATA
                 ? SimulatedNetwork.Interceptor.DROP
                 : 0);
-    var creation = admin.performOperationAsync(new CreateTopic("refunds", 1, 3, Map.of()));
+    var response = admin.performOperationAsync(operation);
     scenario.runFor(Duration.ofMillis(100));
     scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
-    scenario.waitUntil(Duration.ofMinutes(5), creation::isCompletedExceptionally);
+    scenario.waitUntil(Duration.ofMinutes(5), response::isCompletedExceptionally);
     scenario.simulation.setInterceptor((source, target, message) -> 0);
     restartNodes(lostNodes);
-    waitFor(openAdmin().performOperationAsync(new CreateTopic("payments", 1, 3, Map.of())));
-    commitRecords("payments");
-    lostNodes.forEach(SimulatedNode::eraseDisk);
-    startNodes();
-
-    assertThat(recoverCluster().unknownPartitions()).hasSize(1);
-
-    assertThat(new OutcomeClients(scenario).countRecords(getGroupId("__recovered-1")))
-        .isEqualTo(RECORD_COUNT);
+    return lostNodes;
   }
 
   @Test
-  @ExpectedToFail("recover-deletes-unknown-newer-replica: the group counts as located")
   void keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = movePastOutdatedReplica(groupId);
+    loseControllerMajority();
+    broker.killProcess();
+
+    createProcedure().recoverCluster();
+    startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
+    assertThat(getGroupId("moved")).isEqualTo(groupId);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @Test
+  void secondRunContinuesFromTheOutdatedSurvivor() throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = movePastOutdatedReplica(groupId);
+    loseControllerMajority();
+    broker.killProcess();
+    createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(5));
+    acceptDivergence(broker);
+
+    assertThat(createProcedure().recoverCluster().survivors())
+        .extracting(RecoveryProcedure.Survivor::groupId)
+        .containsOnly(groupId);
+
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+    assertThat(getMetadata().isGroupUnlocated(groupId)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "recover-deletes-unknown-newer-replica: two logs have diverged under one group id")
+  void keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = movePastOutdatedReplica(groupId);
+    loseControllerMajority();
+    broker.killProcess();
+    createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(5));
+    acceptDivergence(broker);
+    createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    restartNodes(List.of(broker));
+
+    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
+  }
+
+  /** The next run discards entries that only {@code broker} has committed. */
+  private void acceptDivergence(SimulatedNode broker) {
+    scenario.simulation.monitor.excludeNode(broker);
+    scenario.simulation.monitor.resetHistory();
+  }
+
+  /** Returns the broker that joins in the lost interval, and gets the partition's only replica. */
+  private SimulatedNode movePastOutdatedReplica(int groupId) {
     SimulatedNode broker = registerBrokerInLostInterval();
     SimulatedNode outdatedBroker = scenario.cluster.getHosts(groupId).get(0);
     outdatedBroker.killProcess();
@@ -380,14 +460,7 @@ class MetadataRecoveryTest {
                 new ReassignPartition("moved", 0, new int[] {broker.getNodeId()})));
     scenario.runFor(Duration.ofSeconds(10));
     commitRecords("moved");
-    loseControllerMajority();
-    broker.killProcess();
-
-    createProcedure().recoverCluster();
-    startNodes();
-    scenario.runFor(Duration.ofSeconds(30));
-
-    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
+    return broker;
   }
 
   private SimulatedNode registerBrokerInLostInterval() {

@@ -73,11 +73,15 @@ public sealed interface NodeMessage extends Message {
       implements NodeMessage {}
 
   /**
-   * As {@link RecoverGroups}, for {@code groupIds} only. It needs wire version 3. The sender has
+   * As {@link RecoverGroups}, for the listed groups only. It needs wire version 3. The sender has
    * compared the replicas, so the receiver's need not be voters.
+   *
+   * @param generationsByGroupId for each listed group, the generation of some nodes' replicas, by
+   *     node id. A voter of another generation is lost too
    */
   @Tag(20)
-  record RecoverListedGroups(RecoverGroups request, List<Integer> groupIds)
+  record RecoverListedGroups(
+      RecoverGroups request, Map<Integer, Map<Integer, Long>> generationsByGroupId)
       implements NodeMessage {}
 
   /** Asks the receiving node for its replicas. It needs wire version 3. */
@@ -97,12 +101,14 @@ public sealed interface NodeMessage extends Message {
   /**
    * One node's replica of a group.
    *
+   * @param generation differs from that of a replica that this directory has deleted
    * @param voter whether it is a voter of the latest membership in its log
    * @param memberIds the nodes of that membership
    */
   record StoredReplica(
       int groupId,
       int nodeId,
+      long generation,
       long term,
       long lastIndex,
       long lastTerm,

@@ -235,10 +235,15 @@ public final class Broker {
     NodeIdentity identity = loopContext.identity();
     PartitionMetadata placement = metadata.getPartition(groupId);
     Partition partition = partitions.get(groupId);
-    if (partition != null
+    boolean isPlaced =
+        placement != null
+            && Arrays.stream(placement.replicaNodeIds())
+                .anyMatch(nodeId -> nodeId == identity.nodeId());
+    if (!isPlaced
+        && partition != null
         && metadata.isGroupUnlocated(groupId)
         && partition.getReplica().getLastIndex() > 0) {
-      return; // It may be the only copy. The metadata leader will give it a topic.
+      return; // It may be the only copy. The metadata leader will place it.
     }
     if (placement == null) {
       if (groupId < metadata.getNextGroupId()) {
@@ -249,8 +254,7 @@ public final class Broker {
       }
       return;
     }
-    if (Arrays.stream(placement.replicaNodeIds())
-        .noneMatch(nodeId -> nodeId == identity.nodeId())) {
+    if (!isPlaced) {
       // A node is added again only in a later epoch. A replica that has seen one may already be a
       // voter again; if it is not, that epoch's metadata deletes it.
       if (partition == null || partition.getLeaderEpoch() <= placement.leaderEpoch()) {

@@ -102,7 +102,7 @@ final class MetadataLeader {
         new LeaderSelector(loop, image, liveness, partitionStates, traffic, config, timing);
     trafficBalancer = new TrafficBalancer(loop, image, liveness, traffic, config);
     reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
-    adopter = new ReplicaAdopter(loop, image, liveness);
+    adopter = new ReplicaAdopter(loop, image, liveness, partitionStates);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator = new AdminValidator(image, loop.getRandom());
     recovery =

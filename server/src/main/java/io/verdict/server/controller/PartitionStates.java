@@ -63,6 +63,11 @@ final class PartitionStates {
     return report != null && report.leaderEpoch() == partition.leaderEpoch() ? report : null;
   }
 
+  boolean isServing(PartitionMetadata partition) {
+    PartitionReport report = getCurrentReport(partition);
+    return report != null && report.serving();
+  }
+
   void removeDeletedPartitions() {
     if (states.size() > metadata.getPartitions().size()) {
       states.keySet().removeIf(groupId -> metadata.getPartition(groupId) == null);

@@ -101,7 +101,7 @@ final class ReassignmentPlanner {
     for (PartitionMetadata partition : metadata.getPartitions()) {
       // A partition that is already moving needs no slot, so a move onto a lost broker can be
       // redirected.
-      boolean mayStart = startedCount < availableCount && isServing(partition);
+      boolean mayStart = startedCount < availableCount && states.isServing(partition);
       if (partition.isReassigning() || mayStart) {
         int[] targetNodeIds = layout.replaceDrainingBrokers(partition.targetNodeIds());
         if (!Arrays.equals(targetNodeIds, partition.targetNodeIds())) {
@@ -111,11 +111,6 @@ final class ReassignmentPlanner {
       }
     }
     return changes.toChanges();
-  }
-
-  private boolean isServing(PartitionMetadata partition) {
-    PartitionReport report = states.getCurrentReport(partition);
-    return report != null && report.serving();
   }
 
   private List<Change> planRebalance() {

@@ -61,7 +61,7 @@ public final class RecoveryPlanner {
       UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
       unlocated.addRange(metadata.getNextGroupId(), nextGroupId);
       for (PartitionMetadata partition : metadata.getPartitions()) {
-        if (inventory.listSurvivors(partition.groupId()).isEmpty()) {
+        if (!inventory.hasVoterMajority(partition.groupId())) {
           unlocated.addGroup(partition.groupId());
         } else {
           unlocated.removeGroup(partition.groupId());

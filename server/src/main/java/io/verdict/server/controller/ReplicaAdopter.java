@@ -25,10 +25,13 @@ final class ReplicaAdopter {
 
   private final EventLoop loop;
   private final ClusterMetadata metadata;
+  private final PartitionStates states;
   private final InventoryCollector collector;
   private long collectionStartNanos;
 
-  ReplicaAdopter(EventLoop loop, ClusterMetadata metadata, BrokerLiveness liveness) {
+  ReplicaAdopter(
+      EventLoop loop, ClusterMetadata metadata, BrokerLiveness liveness, PartitionStates states) {
+    this.states = states;
     this.loop = loop;
     this.metadata = metadata;
     collector = new InventoryCollector(liveness);
@@ -61,9 +64,23 @@ final class ReplicaAdopter {
       }
     }
     return inventory.listUnplacedPartitions(metadata).isEmpty()
-        ? List.of()
+        ? locateServingPartitions(groupIds)
         : new RecoveryPlanner(metadata, inventory, collector::getIncarnationId)
             .planAdoption(new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()));
+  }
+
+  /** A partition that has a leader again can no longer continue from a replica that returns. */
+  private List<Change> locateServingPartitions(List<Integer> unplacedGroupIds) {
+    List<Integer> groupIds =
+        metadata.getPartitions().stream()
+            .filter(partition -> metadata.isGroupUnlocated(partition.groupId()))
+            .filter(states::isServing)
+            .map(PartitionMetadata::groupId)
+            .filter(groupId -> !unplacedGroupIds.contains(groupId))
+            .toList();
+    UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
+    groupIds.forEach(unlocated::removeGroup);
+    return groupIds.isEmpty() ? List.of() : List.of(unlocated.createChange());
   }
 
   /** A broker that has not answered may have a longer log, with other members. */

@@ -77,6 +77,16 @@ public final class ReplicaInventory {
         .orElse(List.of());
   }
 
+  /** If not, the other members may have moved the group to brokers that have not answered. */
+  boolean hasVoterMajority(int groupId) {
+    List<Integer> memberIds = getMemberIds(groupId);
+    long voterCount =
+        getReplicas(groupId).stream()
+            .filter(replica -> replica.voter() && memberIds.contains(replica.nodeId()))
+            .count();
+    return 2 * voterCount > memberIds.size();
+  }
+
   /** Returns whether a partition has a member that its placement does not name. */
   public boolean hasMoved(PartitionMetadata partition) {
     return !getMemberIds(partition.groupId()).stream()

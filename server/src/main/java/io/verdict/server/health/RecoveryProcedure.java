@@ -79,6 +79,12 @@ public final class RecoveryProcedure {
 
   private final Set<Integer> unreachableNodeIds = new TreeSet<>();
 
+  /**
+   * The partitions that an earlier run left to brokers that may still return. Only a later run
+   * continues one whose other voters have deleted their replicas.
+   */
+  private final Set<Integer> unlocatedGroupIds = new TreeSet<>();
+
   public RecoveryProcedure(VerdictAdmin admin, Waiter waiter) {
     this.admin = admin;
     this.waiter = waiter;
@@ -90,9 +96,13 @@ public final class RecoveryProcedure {
     queryDirectories();
 
     ReplicaInventory inventory = collectInventory();
+    ClusterMetadata metadata = readMetadata(inventory);
+    inventory.getGroupIds().stream()
+        .filter(
+            groupId -> metadata.isGroupUnlocated(groupId) && metadata.getPartition(groupId) != null)
+        .forEach(unlocatedGroupIds::add);
     List<Survivor> survivors = findSurvivors(inventory);
     boolean isMetadataLost = includesMetadata(survivors);
-    ClusterMetadata metadata = readMetadata(inventory);
     // The client has no address for a broker that registered after that checkpoint.
     metadata.getBrokers().stream()
         .map(BrokerMetadata::nodeId)
@@ -199,19 +209,26 @@ public final class RecoveryProcedure {
       List<Integer> groupIds,
       IntFunction<List<StoredReplica>> selectReplicas,
       boolean apply) {
-    Map<Integer, List<Integer>> groupIdsByNodeId =
-        groupIds.stream()
-            .flatMap(groupId -> selectReplicas.apply(groupId).stream())
-            .collect(
-                Collectors.groupingBy(
-                    StoredReplica::nodeId,
-                    Collectors.mapping(StoredReplica::groupId, Collectors.toList())));
+    Map<Integer, Map<Integer, Map<Integer, Long>>> groupsByNodeId = new TreeMap<>();
+    for (int groupId : groupIds) {
+      Map<Integer, Long> generations = new TreeMap<>();
+      if (unlocatedGroupIds.contains(groupId)) {
+        inventory
+            .getReplicas(groupId)
+            .forEach(replica -> generations.put(replica.nodeId(), replica.generation()));
+      }
+      for (StoredReplica replica : selectReplicas.apply(groupId)) {
+        groupsByNodeId
+            .computeIfAbsent(replica.nodeId(), unused -> new TreeMap<>())
+            .put(groupId, generations);
+      }
+    }
     List<Survivor> survivors = new ArrayList<>();
     for (int nodeId : directoryIds.keySet()) {
-      List<Integer> selectedIds =
-          inventory.hasNode(nodeId) ? groupIdsByNodeId.getOrDefault(nodeId, List.of()) : null;
+      Map<Integer, Map<Integer, Long>> groups =
+          inventory.hasNode(nodeId) ? groupsByNodeId.getOrDefault(nodeId, Map.of()) : null;
       for (GroupWithoutMajority group :
-          awaitResult(requests.recoverGroups(nodeId, directoryIds, selectedIds, apply))) {
+          awaitResult(requests.recoverGroups(nodeId, directoryIds, groups, apply))) {
         survivors.add(
             new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
       }

@@ -19,9 +19,8 @@ import io.verdict.protocol.trace.Tracer;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNano
         .register(
             RecoverListedGroups.class,
             (connection, listed) ->
-                recoverGroups(connection, listed.request(), new HashSet<>(listed.groupIds())));
+                recoverGroups(connection, listed.request(), listed.generationsByGroupId()));
     context.dispatcher().register(ListReplicas.class, this::listReplicas);
     context
         .dispatcher()
@@ -94,9 +93,13 @@ record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNano
   }
 
   private void recoverGroups(
-      Connection connection, RecoverGroups request, @Nullable Set<Integer> groupIds) {
+      Connection connection,
+      RecoverGroups request,
+      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId) {
     loops.collectResults(
-        loop -> loop.raft().recoverGroups(request.directoryIds(), groupIds, request.apply()),
+        loop ->
+            loop.raft()
+                .recoverGroups(request.directoryIds(), generationsByGroupId, request.apply()),
         groups ->
             connection.send(
                 new RecoveryReport(

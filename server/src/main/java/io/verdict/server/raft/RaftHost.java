@@ -29,7 +29,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -272,21 +271,33 @@ public final class RaftHost implements ReplicaHost {
    *
    * @param directoryIds the current directory of each node. A replaced directory never answers
    *     again, so the lost voters cannot form a second group
-   * @param groupIds the groups to examine, or null for those in which this node votes
+   * @param generationsByGroupId the groups to examine, each with the generations of its current
+   *     replicas by node id, or null for those in which this node votes
    */
   public List<GroupWithoutMajority> recoverGroups(
-      Map<Integer, Long> directoryIds, @Nullable Set<Integer> groupIds, boolean apply) {
-    Predicate<Member> isLost =
+      Map<Integer, Long> directoryIds,
+      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
+      boolean apply) {
+    Predicate<Member> isDirectoryLost =
         voter ->
             directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
     List<GroupWithoutMajority> groups = new ArrayList<>();
     for (RaftReplica replica : replicas.values()) {
       ReplicaLog log = replica.getReplicaLog();
+      Map<Integer, Long> generations =
+          generationsByGroupId == null
+              ? Map.of()
+              : generationsByGroupId.getOrDefault(replica.getGroupId(), Map.of());
+      Predicate<Member> isLost =
+          isDirectoryLost.or(
+              voter ->
+                  generations.getOrDefault(voter.nodeId(), voter.generation())
+                      != voter.generation());
       for (Membership membership : List.of(log.getMembership(), log.getCommittedMembership())) {
         boolean isSelected =
-            groupIds == null
+            generationsByGroupId == null
                 ? membership.voters().contains(replica.getMember())
-                : groupIds.contains(replica.getGroupId());
+                : generationsByGroupId.containsKey(replica.getGroupId());
         if (isSelected
             && !isLost.test(replica.getMember())
             && !membership.hasMajority(isLost.negate())) {
@@ -296,7 +307,7 @@ public final class RaftHost implements ReplicaHost {
               new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
           if (apply) {
             membership.voters().stream()
-                .filter(isLost)
+                .filter(isDirectoryLost)
                 .mapToLong(Member::directoryId)
                 .forEach(lostDirectoryListener);
             replica.removeLostVoters(isLost);

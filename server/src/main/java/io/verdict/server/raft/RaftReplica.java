@@ -311,6 +311,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
     return new StoredReplica(
         groupId,
         host.getNodeId(),
+        replicaLog.getGeneration(),
         getTerm(),
         replicaLog.getLastIndex(),
         replicaLog.getLastTerm(),
