@@ -12,6 +12,7 @@ import io.verdict.protocol.transaction.KeyState;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,39 @@ class LossDeclarationTest {
     clients.assertError(clients.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST);
     assertThat(clients.resolveHandle(clients.createKeyHandle("order")))
         .isInstanceOf(Committed.class);
+  }
+
+  /** Each restore draws another gap in log time, so several restores cover both orders of gaps. */
+  @Test
+  void keyHandleOfAnEarlierRestoreDoesNotResolveAsALaterCommit() throws IOException {
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    List<Handle> earlierHandles = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      restoreNodes(backup);
+      clients.acknowledgeLoss(clients.getLoss());
+      Handle handle = clients.createKeyHandle("order");
+      clients.commitNewKey(clients.openProducer(null), "order");
+
+      assertThat(clients.resolveHandle(handle)).isInstanceOf(Committed.class);
+      for (Handle earlier : earlierHandles) {
+        clients.assertError(clients.admin.resolveOutcomeAsync(earlier), ErrorCode.OUTCOME_LOST);
+      }
+      earlierHandles.add(handle);
+    }
+  }
+
+  @Test
+  void keyClosedAfterTheLossAbortsNoUndatedCallBeforeTheAcknowledgement() throws IOException {
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    // A resolution that was delayed across the restore claims this creation time too.
+    clients.waitFor(clients.admin.resolveKeyAsync("order", clients.getNow()));
+    var producer = clients.openProducer(null);
+
+    assertThat(clients.commitKey(producer, "order", null)).isInstanceOf(Unknown.class);
+    clients.assertError(clients.admin.resolveKeyAsync("order"), ErrorCode.OUTCOME_LOST);
+
+    clients.acknowledgeLoss(clients.getLoss());
+    assertThat(clients.commitKey(producer, "order", null)).isInstanceOf(Aborted.class);
   }
 
   @Test

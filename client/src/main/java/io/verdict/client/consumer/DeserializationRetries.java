@@ -37,7 +37,8 @@ final class DeserializationRetries {
   private static final Pattern INVALID_REQUEST_STATUS =
       Pattern.compile("HTTP response code: (400|422) ");
 
-  private record FirstFailure(long offset, long nanos) {}
+  /** The timestamp tells apart the records that a recreated topic has at one offset. */
+  private record FirstFailure(long offset, long timestamp, long nanos) {}
 
   private final LongSupplier monotonicClock;
   private final Map<TopicPartition, FirstFailure> firstFailures = new HashMap<>();
@@ -64,8 +65,11 @@ final class DeserializationRetries {
     FirstFailure first =
         firstFailures.merge(
             failure.topicPartition(),
-            new FirstFailure(failure.offset(), nowNanos),
-            (earlier, current) -> earlier.offset() == current.offset() ? earlier : current);
+            new FirstFailure(failure.offset(), failure.timestamp(), nowNanos),
+            (earlier, current) ->
+                earlier.offset() == current.offset() && earlier.timestamp() == current.timestamp()
+                    ? earlier
+                    : current);
     return nowNanos - first.nanos() < TIMEOUT.toNanos();
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DeserializationRetriesTest {
   private long nowNanos;
+  private long recordTimestamp;
   private final DeserializationRetries retries = new DeserializationRetries(() -> nowNanos);
 
   @ParameterizedTest
@@ -67,6 +68,14 @@ class DeserializationRetriesTest {
   }
 
   @Test
+  void retriesARecordThatReusesAnOffset() {
+    assertThat(shouldRetry(0, new UnknownHostException())).isTrue();
+    nowNanos += Duration.ofMinutes(5).toNanos();
+    recordTimestamp++;
+    assertThat(shouldRetry(0, new UnknownHostException())).isTrue();
+  }
+
+  @Test
   void retriesAnInterruptWithoutATimeout() {
     assertThat(shouldRetry(0, new IllegalStateException(new InterruptedException()))).isTrue();
     nowNanos += Duration.ofDays(1).toNanos();
@@ -79,7 +88,7 @@ class DeserializationRetriesTest {
             DeserializationExceptionOrigin.VALUE,
             new TopicPartition("orders", 0),
             offset,
-            0,
+            recordTimestamp,
             TimestampType.CREATE_TIME,
             null,
             null,

@@ -60,16 +60,9 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
   /**
    * Returns why {@code record} is no answer for a key handle with {@code logTimeMillis}, or NONE.
    */
-  ErrorCode getHandleError(
-      @Nullable KeyRecord record, long logTimeMillis, boolean hasCreationTime) {
+  ErrorCode getHandleError(@Nullable KeyRecord record, long logTimeMillis) {
     if (record instanceof KeyRecord.Committed) {
-      // A handle from before a loss may have had another answer than a commit after that loss.
-      // One with a creation time understates its log time by the age of its producer's.
-      Timeline.Loss loss = findPrecedingLoss(record);
-      long allowanceMillis = hasCreationTime ? MAX_DELAY_ALLOWANCE_MILLIS : 0;
-      return loss != null && logTimeMillis < loss.gapEndMillis() - allowanceMillis
-          ? ErrorCode.OUTCOME_LOST
-          : ErrorCode.NONE;
+      return mayHaveLostAnswer(record, logTimeMillis) ? ErrorCode.OUTCOME_LOST : ErrorCode.NONE;
     }
     if (mayHaveLostCommit(record, logTimeMillis)) {
       return ErrorCode.OUTCOME_LOST;
@@ -79,6 +72,28 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
             ? closed.handleHorizonMillis()
             : state.getHandleHorizonMillis();
     return logTimeMillis < horizonMillis ? ErrorCode.EXPIRED : ErrorCode.NONE;
+  }
+
+  /** Returns whether {@code record} closed its key after the last loss. */
+  boolean isClosedAfterLastLoss(@Nullable KeyRecord record) {
+    Timeline.Loss loss = findPrecedingLoss(record);
+    return record instanceof KeyRecord.Closed
+        && loss != null
+        && loss.equals(state.getTimeline().getLastLoss());
+  }
+
+  /**
+   * Returns whether a handle may have had another answer before a loss that {@code commit} follows.
+   */
+  private boolean mayHaveLostAnswer(KeyRecord commit, long handleTimeMillis) {
+    Timeline.Loss loss = findPrecedingLoss(commit);
+    if (loss == null) {
+      return false;
+    }
+    // A creation time is subtracted from the producer's outdated log time, and can enter the gap.
+    long gapDepthMillis = loss.gapEndMillis() - handleTimeMillis;
+    boolean isUnderstated = gapDepthMillis > 0 && gapDepthMillis <= MAX_DELAY_ALLOWANCE_MILLIS;
+    return !isUnderstated && mayHaveLostCommit(commit, handleTimeMillis);
   }
 
   private boolean mayHaveLostCommit(@Nullable KeyRecord record, long handleTimeMillis) {

@@ -84,7 +84,7 @@ final class KeyManager {
 
   /** Returns why a transaction must neither commit its key nor report {@code record}, or NONE. */
   ErrorCode getAgeError(@Nullable KeyRecord record, @Nullable KeyAge age) {
-    if (state.getWithheldOutcomes().containsKey(record, age != null)) {
+    if (isWithheld(record, age != null)) {
       return ErrorCode.OUTCOME_LOST;
     }
     return age == null
@@ -142,15 +142,24 @@ final class KeyManager {
         });
   }
 
+  /** A delayed resolution may have closed a lost key, so that counts as unstored too. */
+  private boolean isWithheld(@Nullable KeyRecord record, boolean hasCreationTime) {
+    WithheldOutcomes withheld = state.getWithheldOutcomes();
+    return withheld.containsKey(record, hasCreationTime)
+        || (horizon.isClosedAfterLastLoss(record) && withheld.containsKey(null, hasCreationTime));
+  }
+
   private ErrorCode getKeyError(KeyRequest request, @Nullable KeyRecord record) {
     // A lookup of an unstored key changes nothing, and its answer names the lost intervals.
-    if ((record != null || request.resolve())
-        && state.getWithheldOutcomes().containsKey(record, request.hasCreationTime())) {
+    if (request.resolve()
+        ? isWithheld(record, request.hasCreationTime())
+        : record != null
+            && state.getWithheldOutcomes().containsKey(record, request.hasCreationTime())) {
       return ErrorCode.OUTCOME_LOST;
     }
     return request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
         ? horizon.getAgeError(record, request.ageMillis())
-        : horizon.getHandleError(record, request.handleLogTimeMillis(), request.hasCreationTime());
+        : horizon.getHandleError(record, request.handleLogTimeMillis());
   }
 
   /**
