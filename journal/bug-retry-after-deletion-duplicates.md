@@ -4,7 +4,7 @@ An independent tester of the clients withheld a Produce response until retention
 contents, and refused the retry. The Java client then wrote it under a new epoch.
 
 The sequence state proves that those sequences were stored. The Java client and librdkafka never reuse them for other records, so their retry
-now succeeds, on a compacted topic too: with its offset if it is among the last five batches, and otherwise as `DUPLICATE_SEQUENCE_NUMBER`. Other clients
+now succeeds, on a compacted topic too: with its offset if it is the latest batch, and otherwise as `DUPLICATE_SEQUENCE_NUMBER`. Other clients
 may reuse sequences, and would lose records, so they are still refused. Digests in the sequence state were rejected: they change the partition
 snapshot, and must be computed for every batch.
 
@@ -14,8 +14,7 @@ A retry was also refused after `max.message.bytes` was lowered, or compaction re
 
 Tests: `IdempotentSequenceTest.retryOfADeletedBatchSucceeds` and `retryIsExemptFromAChangedSetting`.
 
-The sequence state has only the latest batch's offset, so `EarlierBatches` keeps those of the four before it. Neither client has more than five
-in flight. That costs an estimated 180 bytes of heap per partition and idempotent producer with several batches, and a map update per batch.
-Snapshots store the offsets from cluster version 3 on (`PartitionSnapshot.Version4`). A batch that only an older snapshot covers has none.
+Still open: the retry of an older deleted batch reports no offsets (`retryOfAnOlderDeletedBatchReportsItsOffset`, expected to fail).
 
-Tests: `retryOfAnOlderDeletedBatchReportsItsOffset` and `offsetsOfTheLastFiveDeletedBatchesSurviveARestart`.
+Keeping the offsets of each producer's last five batches was implemented, worked, and was reverted. An independent reviewer showed that it exhausted
+a 384 MiB heap with 1.4 million pairs of producer and partition, which fit before. A budget per broker would bound that, but again lose some offsets.

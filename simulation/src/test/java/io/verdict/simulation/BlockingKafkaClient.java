@@ -45,12 +45,6 @@ final class BlockingKafkaClient {
         .error();
   }
 
-  AbstractResponse fetchResponse(SimulatedNode node, ApiMessage request) {
-    return requireNonNull(
-        awaitResult(callback -> connections.sendToNode(node.getNodeId(), request, callback))
-            .response());
-  }
-
   Errors callLeader(TopicPartition partition, ApiMessage request) {
     return retryCall(callback -> connections.sendToLeader(partition, request, callback)).error();
   }

@@ -58,12 +58,7 @@ final class DuplicateWrites {
                 .callback()
                 .onComplete(
                     ErrorCode.NONE,
-                    isLatest
-                        ? state.lastBaseOffset()
-                        : partition
-                            .getState()
-                            .earlierBatches
-                            .findBaseOffset(request.getProducerId(), state.epoch(), endSequence));
+                    isLatest ? state.lastBaseOffset() : WriteCallback.UNKNOWN_OFFSET);
           } else {
             request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
           }

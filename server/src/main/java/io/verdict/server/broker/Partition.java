@@ -385,9 +385,6 @@ public final class Partition {
       if (context.supportsVersion(Versions.V2)) {
         state.enableSnapshotVersion2();
       }
-      if (context.supportsVersion(Versions.V3)) {
-        state.enableEarlierBatchStorage();
-      }
       return state.createSnapshot();
     }
 
@@ -408,11 +405,7 @@ public final class Partition {
 
     @Override
     public Replayer createReplayer(byte[] snapshot) {
-      var replayer = new PartitionReplayer(snapshot);
-      if (context.supportsVersion(Versions.V3)) {
-        replayer.enableEarlierBatchStorage();
-      }
-      return replayer;
+      return new PartitionReplayer(snapshot);
     }
 
     @Override

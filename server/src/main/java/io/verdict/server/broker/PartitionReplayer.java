@@ -10,10 +10,6 @@ final class PartitionReplayer implements StateMachine.Replayer {
     state = new PartitionState(snapshot, 0, 0);
   }
 
-  void enableEarlierBatchStorage() {
-    state.enableEarlierBatchStorage();
-  }
-
   @Override
   public void applyEntry(long term, byte[] payload) {
     if (ControlEntry.isControlEntry(payload)) {

@@ -77,17 +77,12 @@ sealed interface PartitionSnapshot {
   }
 
   /**
-   * The format of a partition with skipped offsets, consumer offsets of native producers, or
-   * several batches of an idempotent producer.
+   * The format of a partition with skipped offsets, or with consumer offsets of native producers.
    *
    * @param nativeOffsetIds the transactions whose writes are {@link WriteKind#KEYED_NATIVE}
    */
   @Tag(4)
-  record Version4(
-      Version3 previous,
-      List<OffsetGaps.Gap> gaps,
-      List<TransactionId> nativeOffsetIds,
-      List<EarlierBatches.History> earlierBatches)
+  record Version4(Version3 previous, List<OffsetGaps.Gap> gaps, List<TransactionId> nativeOffsetIds)
       implements PartitionSnapshot {
     @Override
     public Version1 base() {
@@ -101,10 +96,6 @@ sealed interface PartitionSnapshot {
   }
 
   default List<OffsetGaps.Gap> gaps() {
-    return List.of();
-  }
-
-  default List<EarlierBatches.History> earlierBatches() {
     return List.of();
   }
 

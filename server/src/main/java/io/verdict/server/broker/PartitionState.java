@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionState {
   final SequenceTable sequences;
-  final EarlierBatches earlierBatches;
   final AbortedBatches abortedBatches;
   final KeyedRecords keyedRecords;
   final CompactedLog compactedLog;
@@ -47,7 +46,6 @@ final class PartitionState {
   private boolean hasExpiredProducers;
 
   private boolean usesSnapshotVersion2;
-  private boolean storesEarlierBatches;
 
   /**
    * Restores {@code snapshotData}. The time for which a transaction has been open since the log
@@ -59,11 +57,9 @@ final class PartitionState {
     PartitionSnapshot decoded = PartitionSnapshot.decodeSnapshot(snapshotData);
     compactedLog = new CompactedLog(decoded.compactedLog(), nowNanos);
     gaps = new OffsetGaps(decoded.gaps());
-    earlierBatches = new EarlierBatches(decoded.earlierBatches());
     Set<TransactionId> nativeOffsetIds = Set.of();
     if (decoded instanceof PartitionSnapshot.Version4 version4) {
       nativeOffsetIds = Set.copyOf(version4.nativeOffsetIds());
-      storesEarlierBatches = true;
       decoded = version4.previous();
     }
     if (decoded instanceof PartitionSnapshot.Version3 version3) {
@@ -108,11 +104,6 @@ final class PartitionState {
     usesSnapshotVersion2 = true;
   }
 
-  /** Requires that every node can decode {@link PartitionSnapshot.Version4}. */
-  void enableEarlierBatchStorage() {
-    storesEarlierBatches = true;
-  }
-
   byte[] createSnapshot() {
     List<PartitionTransaction> transactions = unmarkedTransactions.listTransactions();
     PartitionSnapshot.Version1 base =
@@ -137,11 +128,8 @@ final class PartitionState {
             .map(transaction -> transaction.id)
             .toList();
     var version3 = new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm());
-    List<EarlierBatches.History> histories =
-        storesEarlierBatches ? earlierBatches.listHistories() : List.of();
-    if (!storedGaps.isEmpty() || !nativeOffsetIds.isEmpty() || !histories.isEmpty()) {
-      return encodeSnapshot(
-          new PartitionSnapshot.Version4(version3, storedGaps, nativeOffsetIds, histories));
+    if (!storedGaps.isEmpty() || !nativeOffsetIds.isEmpty()) {
+      return encodeSnapshot(new PartitionSnapshot.Version4(version3, storedGaps, nativeOffsetIds));
     }
     if (compactedLog.getEndOffset() > 0) {
       return encodeSnapshot(version3);
@@ -209,9 +197,6 @@ final class PartitionState {
         producerId,
         epoch,
         sequence);
-    if (kind == WriteKind.IDEMPOTENT && previous != null) {
-      earlierBatches.addBatch(producerId, previous);
-    }
     int sequenceCount = kind.getSequenceCount(write.getRecordCount());
     sequences.putState(
         producerId,
@@ -364,7 +349,6 @@ final class PartitionState {
     SequenceState state = sequences.getState(producer.producerId());
     if (state != null && state.epoch() <= producer.epoch()) {
       sequences.removeState(producer.producerId());
-      earlierBatches.removeProducer(producer.producerId());
       hasExpiredProducers |=
           SequenceOwner.fromKey(producer.producerId()) instanceof SequenceOwner.Idempotent;
     }
