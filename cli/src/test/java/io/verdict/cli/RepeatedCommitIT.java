@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import io.verdict.protocol.net.Address;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
@@ -44,6 +46,15 @@ class RepeatedCommitIT {
       withExceptions = KafkaException.class)
   void repeatedCommitSucceedsAfterARejectedSend() throws Exception {
     repeatCommit(/* sendsAfterTimeout= */ true);
+  }
+
+  /** An abortable error would tell the application that the transaction has not committed. */
+  @Test
+  void repeatedCommitIsNotAbortableAfterARejectedSend() {
+    assertThatThrownBy(() -> repeatCommit(/* sendsAfterTimeout= */ true))
+        .isInstanceOf(KafkaException.class)
+        .extracting(Throwables::getRootCause)
+        .isInstanceOf(InvalidPidMappingException.class);
   }
 
   private static void repeatCommit(boolean sendsAfterTimeout) throws Exception {
