@@ -5,4 +5,4 @@
 - **Cause:** a broker ignored the metadata of every unlocated replica with entries, also if the placement named that broker.
 - **Fix:** it only refrains from deleting such a replica. The metadata leader clears the mark once the partition has a leader.
 - **Cost:** none.
-- **Test:** `MetadataRecoveryTest.secondRunContinuesFromTheOutdatedSurvivor` needs a leader on such a replica.
+- **Test:** `MetadataRecoveryTest.continuesPartitionWhoseBrokerReturnsAfterAnEmptySubstitute`.

@@ -286,6 +286,28 @@ class MetadataRecoveryTest {
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(2 * RECORD_COUNT);
   }
 
+  @Test
+  void continuesPartitionWhoseBrokerReturnsAfterAnEmptySubstitute() throws IOException {
+    int groupId = createTopicWithRecords("single", 1);
+    SimulatedNode broker = requireNonNull(scenario.cluster.findLeader(groupId));
+    loseControllerMajority();
+    broker.killProcess();
+    SimulatedNode.Backup originalDisk = broker.createBackup();
+    assertThatThrownBy(() -> createProcedure().recoverCluster())
+        .hasMessageContaining("waits for brokers");
+    broker.eraseDisk();
+    startNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    broker.killProcess();
+    broker.restoreBackup(originalDisk);
+    startNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.cluster.findLeader(groupId)).as("leader").isNotNull();
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+  }
+
   /** The command decided to recreate the partition just before its broker returned. */
   @Test
   void keepsReplicaThatReturnsJustBeforeItsRecreation() {
