@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.CoordinatorMessage.InquireOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.RegistrationResult;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -261,9 +262,6 @@ class RegisteredTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "commit-beats-topic-deletion: the shard uses its node's metadata",
-      withExceptions = AssertionError.class)
   void abortsAfterATopicDeletionThatItsShardHasNotApplied() {
     assertThat(sendBatch(UNWRITTEN, 0)).isEqualTo(Errors.NONE);
     int shard = KafkaProducerId.decodeId(producer.producerId()).toTransactionId(0, 3).shard();
@@ -279,6 +277,24 @@ class RegisteredTransactionTest {
                 : 0);
     scenario.performOperation(new AdminOperation.DeleteTopic(UNWRITTEN.topic()));
 
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @Test
+  void acknowledgesATopicDeletionAfterItsShardElectsAnotherLeader() {
+    int shard = KafkaProducerId.decodeId(producer.producerId()).toTransactionId(0, 3).shard();
+    SimulatedNode shardLeader = scenario.cluster.findLeader(GroupIds.getShardGroupId(shard));
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof MarkDeletions && shardLeader.isAlive()) {
+            shardLeader.killProcess();
+          }
+          return 0;
+        });
+
+    scenario.performOperation(new AdminOperation.DeleteTopic(WRITTEN.topic()));
+
+    assertThat(shardLeader.isAlive()).isFalse();
     assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 

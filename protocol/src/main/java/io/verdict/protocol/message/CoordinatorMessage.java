@@ -8,6 +8,7 @@ import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.LostInterval;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -409,6 +410,23 @@ public sealed interface CoordinatorMessage extends Message {
   @Tag(104)
   record CommitRemainingPartitions(TransactionId transactionId)
       implements CoordinatorMessage, NodeOnly {}
+
+  /**
+   * Has a shard log which registered transactions wrote to a deleted partition. Cluster version 3.
+   *
+   * @param liveGroupIds in ascending order; every other group below {@code nextGroupId} is deleted
+   */
+  @Tag(105)
+  record MarkDeletions(long requestId, int shard, int nextGroupId, int[] liveGroupIds)
+      implements CoordinatorMessage, NodeOnly {
+    public boolean isDeleted(int groupId) {
+      return groupId < nextGroupId && Arrays.binarySearch(liveGroupIds, groupId) < 0;
+    }
+  }
+
+  /** Answers {@link MarkDeletions}. NONE covers every registration that preceded the request. */
+  @Tag(106)
+  record DeletionsMarked(long requestId, ErrorCode error) implements CoordinatorMessage, NodeOnly {}
 
   /**
    * The latest epoch of a transactional id.

@@ -56,6 +56,7 @@ public final class Controller {
   private final ImpairmentDetector impairments;
   private final MetadataPublisher publisher;
   private final ResumeDelay resumeDelay;
+  private final DeletionBarrier deletionBarrier;
   private final Consumer<Replica> leadershipListener;
   private final Replica replica;
 
@@ -86,6 +87,7 @@ public final class Controller {
             loop, state.getImage(), liveness, traffic, config, timing, this::onLivenessChange);
     publisher = new MetadataPublisher(loop, state.getImage(), leaderships, context.authorizer());
     resumeDelay = new ResumeDelay(loop, context.cluster().getTiming());
+    deletionBarrier = new DeletionBarrier(context, state.getImage());
     leadershipListener = leaderships.createListener(loop);
     replica =
         host.openReplica(GroupIds.METADATA, initialVoters, MetadataStateMachine::new).ownReplica;
@@ -189,6 +191,7 @@ public final class Controller {
   private void runPeriodicTasks() {
     resumeDelay.runDueTasks();
     liveness.updateStatuses();
+    deletionBarrier.expireWaiters();
     if (leader != null) {
       leader.runPeriodicTasks();
     }
@@ -268,6 +271,7 @@ public final class Controller {
               new ClusterSettingsPlanner(
                   context.cluster(), state.getImage(), config.maxClusterVersion()),
               restore,
+              deletionBarrier,
               config,
               timing);
       leadershipListener.accept(ownReplica);

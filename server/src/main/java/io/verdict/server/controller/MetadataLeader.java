@@ -63,6 +63,7 @@ final class MetadataLeader {
   private final AdminConflicts conflicts;
   private final ClusterSettingsPlanner settingsPlanner;
   private final @Nullable MetadataRestore restore;
+  private final DeletionBarrier deletionBarrier;
   private final Map<UUID, QueuedRequest> queue = new LinkedHashMap<>();
   private final Int2IntCounterMap betterReachabilityCounts = new Int2IntCounterMap(0);
 
@@ -88,10 +89,12 @@ final class MetadataLeader {
       PartitionTraffic traffic,
       ClusterSettingsPlanner settingsPlanner,
       @Nullable MetadataRestore restore,
+      DeletionBarrier deletionBarrier,
       ControllerConfig config,
       ReplicationTiming timing) {
     this.settingsPlanner = settingsPlanner;
     this.restore = restore;
+    this.deletionBarrier = deletionBarrier;
     this.loop = loop;
     this.replica = replica;
     this.state = state;
@@ -389,8 +392,16 @@ final class MetadataLeader {
   }
 
   private void sendResponse(QueuedRequest queued, ErrorCode error, String detail) {
-    queued.connection.send(
-        new AdminResponse(
-            queued.request.requestId(), error, detail, state.getImage().getVersion()));
+    AdminRequest request = queued.request;
+    var response =
+        new AdminResponse(request.requestId(), error, detail, state.getImage().getVersion());
+    if (error == ErrorCode.NONE
+        && request.operation() instanceof AdminOperation.DeleteTopic
+        && !request.validateOnly()) {
+      deletionBarrier.addResponse(
+          request.requestId(), queued.deadlineNanos, () -> queued.connection.send(response));
+    } else {
+      queued.connection.send(response);
+    }
   }
 }

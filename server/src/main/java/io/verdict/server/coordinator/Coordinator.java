@@ -16,6 +16,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitRemainingPartitions;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.DeletionsMarked;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.EpochsPropagated;
 import io.verdict.protocol.message.CoordinatorMessage.FindIdleProducers;
@@ -33,6 +34,7 @@ import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
 import io.verdict.protocol.message.CoordinatorMessage.LogTime;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
 import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
+import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.OpenProducer;
 import io.verdict.protocol.message.CoordinatorMessage.PropagateEpochs;
 import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
@@ -218,6 +220,17 @@ public final class Coordinator {
                 message.transactionId().shard(),
                 leader -> leader.currentTransactions().reportUsage(connection, message),
                 error -> connection.send(new TransactionUsage(message.requestId(), error, false))));
+    dispatcher.register(
+        MarkDeletions.class,
+        (connection, message) -> {
+          Consumer<ErrorCode> responder =
+              error -> connection.send(new DeletionsMarked(message.requestId(), error));
+          routeToLeader(
+              true,
+              message.shard(),
+              leader -> leader.transactions().markDeletions(message, responder),
+              responder);
+        });
     dispatcher.register(InquireOutcome.class, this::handleInquiry);
   }
 

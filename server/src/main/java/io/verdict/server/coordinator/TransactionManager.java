@@ -1,6 +1,7 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Versions;
@@ -10,6 +11,7 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.security.Authorizer;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -189,6 +191,29 @@ final class TransactionManager {
     } else if (request.requester() instanceof Requester.Client) {
       reportAbsence(request, ErrorCode.UNKNOWN_TOPIC, confirmed);
     }
+  }
+
+  /** Works on a full disk too, like an abort, since a deletion may be what frees it. */
+  void markDeletions(MarkDeletions request, Consumer<ErrorCode> callback) {
+    ErrorCode error =
+        log.getWaitingTaskCount() < maxPendingRequests
+            ? log.getResolutionError()
+            : ErrorCode.OVERLOADED;
+    if (error != ErrorCode.NONE) {
+      callback.accept(error);
+      return;
+    }
+    log.confirmLeadership(
+        () -> {
+          TransactionRegistry registry = state.getRegistry();
+          for (TransactionRegistration registration : registry.getAllRegistrations()) {
+            if (!registry.isIncomplete(registration.transactionId())
+                && Arrays.stream(registration.groupIds()).anyMatch(request::isDeleted)) {
+              log.appendRecord(new StateRecord.MarkIncomplete(registration.transactionId()));
+            }
+          }
+          log.runAfterCommit(() -> callback.accept(ErrorCode.NONE));
+        });
   }
 
   private void appendRegistration(

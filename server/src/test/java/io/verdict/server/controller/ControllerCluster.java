@@ -7,6 +7,8 @@ import io.verdict.protocol.cluster.ClusterClient;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
+import io.verdict.protocol.message.CoordinatorMessage.DeletionsMarked;
+import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.ClusterDescription;
@@ -192,6 +194,10 @@ final class ControllerCluster {
     } else {
       Consumer<Replica> listener = node.leaderships.createListener(loop);
       host.openReplica(SHARD_GROUP_ID, voters, replica -> new EmptyShard(replica, listener));
+      dispatcher.register(
+          MarkDeletions.class,
+          (connection, request) ->
+              connection.send(new DeletionsMarked(request.requestId(), ErrorCode.NONE)));
     }
   }
 
