@@ -281,6 +281,24 @@ class RegisteredTransactionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "commit-beats-topic-deletion: the shard marks only the writes before the deletion",
+      withExceptions = AssertionError.class)
+  void abortsAfterAWriteToATopicWhoseDeletionNoNodeHasApplied() {
+    List<String> nodeHosts = scenario.cluster.nodes.stream().map(SimulatedNode::getHost).toList();
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId(UNWRITTEN));
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof MetadataUpdate && nodeHosts.contains(target)
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    scenario.performOperation(new AdminOperation.DeleteTopic(UNWRITTEN.topic()));
+
+    assertThat(List.of(client.callNode(leader, createProduce(UNWRITTEN, 0)), commitTransaction()))
+        .isNotEqualTo(List.of(Errors.NONE, Errors.NONE));
+  }
+
+  @Test
   void acknowledgesATopicDeletionAfterItsShardElectsAnotherLeader() {
     int shard = KafkaProducerId.decodeId(producer.producerId()).toTransactionId(0, 3).shard();
     SimulatedNode shardLeader = scenario.cluster.findLeader(GroupIds.getShardGroupId(shard));
