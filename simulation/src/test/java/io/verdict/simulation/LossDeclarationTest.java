@@ -86,6 +86,13 @@ class LossDeclarationTest {
     clients.commitNewKey(clients.openProducer(null), "order");
 
     clients.assertError(clients.admin.resolveOutcomeAsync(handle), ErrorCode.OUTCOME_LOST);
+    var closedProducer = clients.openProducer(null);
+    clients.waitFor(closedProducer.closeAsync());
+    Instant creationTime = clients.getNow().minus(Duration.ofHours(1));
+    assertThat(
+            clients.resolveHandle(
+                clients.commitKey(closedProducer, "order", creationTime).handle()))
+        .isInstanceOf(Committed.class);
     assertThat(clients.resolveHandle(clients.createKeyHandle("order")))
         .isInstanceOf(Committed.class);
   }

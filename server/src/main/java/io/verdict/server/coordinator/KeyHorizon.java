@@ -17,6 +17,9 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
    */
   private static final long MAX_DELAY_ALLOWANCE_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
+  /** So small a part of a random gap that a log time of lost entries is hardly ever within it. */
+  private static final long MAX_KEY_AGE_MILLIS = TimeUnit.DAYS.toMillis(365);
+
   /** Keeps the horizon at a fixed date once keys no longer expire. */
   private static final long MAX_DRIFT_MARGIN_MILLIS = TimeUnit.HOURS.toMillis(1);
 
@@ -90,9 +93,9 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
     if (loss == null) {
       return false;
     }
-    // A creation time is subtracted from the producer's outdated log time, and can enter the gap.
+    // A later handle has its key's age subtracted from its log time, which can enter the gap.
     long gapDepthMillis = loss.gapEndMillis() - handleTimeMillis;
-    boolean isUnderstated = gapDepthMillis > 0 && gapDepthMillis <= MAX_DELAY_ALLOWANCE_MILLIS;
+    boolean isUnderstated = gapDepthMillis > 0 && gapDepthMillis <= MAX_KEY_AGE_MILLIS;
     return !isUnderstated && mayHaveLostCommit(commit, handleTimeMillis);
   }
 

@@ -75,7 +75,7 @@ public enum Setting {
       "The largest `transaction.timeout.ms` of a stock Kafka producer, up to 7 days. Use one value on all brokers. Flink's default needs `3600000`."),
   TRANSACTION_DEFERRAL_DELAY_PERCENT(
       "100",
-      "Scales the age at which a slow native transaction [lets readers pass](architecture.md#slow-transactions). -1 turns that off."),
+      "Scales the age at which a slow native transaction [lets readers pass](architecture.md#slow-transactions). -1 turns that off, and the blocking timeout with it."),
   TRANSACTION_BLOCKING_TIMEOUT_MS(
       "10000",
       "How long a native transaction that readers [cannot pass](guarantees.md#6-no-hanging-transaction) may hold back other producers' records before it is aborted. -1 aborts none."),
