@@ -110,4 +110,23 @@ class HiddenTopicsIT {
       secure.runAdminCommand("health --wait 120");
     }
   }
+
+  @Test
+  void writerWithoutDescribeConfigsSplitsBatchesByTheTopicLimit() throws IOException {
+    secure.runAdminCommand(
+        "topic create small --partitions 1 --replication-factor 1 --config max.message.bytes=2000");
+    try {
+      Map<String, Object> writer = secure.createUser("writer", "--operation write --topic small");
+
+      CommandResult result =
+          secure.runCommand(
+              writer, "txn commit" + (" --record small::" + "x".repeat(900)).repeat(4));
+
+      assertThat(result.output()).contains("COMMITTED");
+      assertThat(secure.runCommand(writer, "topic describe small").output())
+          .contains("describe_configs");
+    } finally {
+      secure.runAdminCommand("topic delete small");
+    }
+  }
 }

@@ -100,10 +100,15 @@ final class RecordPartitioner {
   }
 
   private int getMaxBatchBytes(String topic) {
-    Map<String, String> configs =
-        Objects.requireNonNull(view.getMetadata().getTopic(topic)).configs();
-    return configs.containsKey("max.message.bytes")
-        ? Math.min(TARGET_BATCH_BYTES, TopicConfig.parse(configs).maxMessageBytes())
+    // The other settings may be hidden.
+    String limit =
+        Objects.requireNonNull(view.getMetadata().getTopic(topic))
+            .configs()
+            .get("max.message.bytes");
+    return limit != null
+        ? Math.min(
+            TARGET_BATCH_BYTES,
+            TopicConfig.parse(Map.of("max.message.bytes", limit)).maxMessageBytes())
         : TARGET_BATCH_BYTES;
   }
 

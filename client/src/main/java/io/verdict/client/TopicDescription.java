@@ -55,7 +55,7 @@ public record TopicDescription(
     return new TopicDescription(
         topic.name(),
         topic.topicId(),
-        topic.configs().equals(TopicMetadata.HIDDEN_CONFIGS)
+        topic.configs().containsKey(TopicMetadata.HIDDEN_CONFIGS_KEY)
             ? Map.of()
             : TopicConfig.parse(topic.configs()).toMap(),
         List.copyOf(partitions));

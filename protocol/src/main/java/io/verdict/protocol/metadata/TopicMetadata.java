@@ -14,5 +14,5 @@ public record TopicMetadata(
   /**
    * Replaces the settings that a client may not describe, since an empty map means the defaults.
    */
-  public static final Map<String, String> HIDDEN_CONFIGS = Map.of("hidden", "true");
+  public static final String HIDDEN_CONFIGS_KEY = "hidden";
 }

@@ -1,5 +1,6 @@
 package io.verdict.server.security;
 
+import com.google.common.collect.Maps;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.AccessChange;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Reduces metadata to what one client may see: no ACL or verifier, and only its own topics. */
@@ -42,27 +44,25 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
   }
 
   public MetadataDelta filterDelta(MetadataDelta delta, int wireVersion) {
-    // An older client rejects a setting that it does not know.
-    Map<String, String> hiddenConfigs =
-        wireVersion >= Versions.V3 ? TopicMetadata.HIDDEN_CONFIGS : Map.of();
     List<Change> changes = new ArrayList<>();
     for (Change change : removeAccessChanges(delta).changes()) {
       if (authorizer.isUnrestricted(principal)) {
         changes.add(change);
       } else {
-        addVisiblePart(change, hiddenConfigs, changes);
+        addVisiblePart(change, wireVersion, changes);
       }
     }
     return new MetadataDelta(changes);
   }
 
-  private void addVisiblePart(
-      Change change, Map<String, String> hiddenConfigs, List<Change> changes) {
+  private void addVisiblePart(Change change, int wireVersion, List<Change> changes) {
     if (change instanceof SetTopic set) {
       TopicMetadata topic = set.topic();
       if (isVisible(topic.name())) {
         Map<String, String> configs =
-            isAllowed(Operation.DESCRIBE_CONFIGS, topic.name()) ? topic.configs() : hiddenConfigs;
+            isAllowed(Operation.DESCRIBE_CONFIGS, topic.name())
+                ? topic.configs()
+                : hideConfigs(topic, wireVersion);
         changes.add(
             new SetTopic(
                 new TopicMetadata(topic.topicId(), topic.name(), topic.groupIds(), configs)));
@@ -90,6 +90,19 @@ public record MetadataFilter(Authorizer authorizer, ClusterMetadata metadata, St
     } else if (!(change instanceof SetAddingReplicas set) || isVisible(set.groupId())) {
       changes.add(change);
     }
+  }
+
+  /** A writer splits its batches by {@code max.message.bytes}, which a refusal would name too. */
+  private Map<String, String> hideConfigs(TopicMetadata topic, int wireVersion) {
+    Map<String, String> configs = new TreeMap<>();
+    if (isAllowed(Operation.WRITE, topic.name())) {
+      configs.putAll(Maps.filterKeys(topic.configs(), "max.message.bytes"::equals));
+    }
+    // An older client rejects a setting that it does not know.
+    if (wireVersion >= Versions.V3) {
+      configs.put(TopicMetadata.HIDDEN_CONFIGS_KEY, "true");
+    }
+    return configs;
   }
 
   public boolean isVisible(int groupId) {
