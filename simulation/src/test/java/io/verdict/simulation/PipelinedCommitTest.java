@@ -19,8 +19,10 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
 class PipelinedCommitTest implements SimulatedSocket.Handler {
@@ -35,13 +37,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   void commitsSucceedAgainAfterAnotherClientChangesTheOffset(String softwareName) {
     BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
     commitOffset(other);
-    SimulatedSocket socket = connectToCoordinator();
-    sendRequest(
-        socket,
-        new ApiVersionsRequestData()
-            .setClientSoftwareName(softwareName)
-            .setClientSoftwareVersion("1"));
-    scenario.runFor(Duration.ofSeconds(1));
+    SimulatedSocket socket = connectToCoordinator(softwareName);
 
     for (int offset = 0; offset < 100; offset++) {
       if (offset == 10 || offset == 12) {
@@ -55,6 +51,27 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(errors.subList(30, errors.size())).containsOnly(Errors.NONE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "frequent-commits-block-other-client: each 500 ms wait sees another change",
+      withExceptions = AssertionError.class)
+  void commitSucceedsWhileAnotherClientCommitsTenTimesPerSecond() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+    errors.clear();
+
+    for (int offset = 0; offset < 100; offset++) {
+      commitOffset(other);
+      if (pendingHeaders.isEmpty()) {
+        sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
+      }
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(errors).contains(Errors.NONE);
+  }
+
   @Override
   public void onFrame(ByteBuffer frame) {
     errors.add(
@@ -64,13 +81,21 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   @Override
   public void onClose() {}
 
-  private SimulatedSocket connectToCoordinator() {
+  private SimulatedSocket connectToCoordinator(String softwareName) {
     int groupId = OffsetsTopic.findPartition(scenario.cluster.getMetadata(), GROUP_ID);
-    return SimulatedSocket.openSocket(
-        scenario.context.simulator,
-        scenario.context.simulator.startProcess("pipelining", 1),
-        requireNonNull(scenario.cluster.findLeader(groupId)).config.listener(),
-        this);
+    SimulatedSocket socket =
+        SimulatedSocket.openSocket(
+            scenario.context.simulator,
+            scenario.context.simulator.startProcess("pipelining", 1),
+            requireNonNull(scenario.cluster.findLeader(groupId)).config.listener(),
+            this);
+    sendRequest(
+        socket,
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("1"));
+    scenario.runFor(Duration.ofSeconds(1));
+    return socket;
   }
 
   private void sendRequest(SimulatedSocket socket, ApiMessage request) {

@@ -193,7 +193,21 @@ final class MembershipHandler {
                           .map(MemberIdentity::groupInstanceId));
                   return groups.classicGroupLeave(client, data);
                 },
-                result));
+                storeDeparture(coordinator, result)));
+  }
+
+  /** Until the rebalance completes, only the checkpoint records that a classic member has left. */
+  private static Reply<LeaveGroupResponseData> storeDeparture(
+      PartitionCoordinator coordinator, Reply<LeaveGroupResponseData> reply) {
+    return new Reply<>(
+        response -> {
+          if (response.errorCode() == Errors.NONE.code()) {
+            coordinator.sendAfterCheckpoint(response, reply);
+          } else {
+            reply.sendResult(response);
+          }
+        },
+        reply.errorFactory());
   }
 
   /** A missing group is reported for each member. */

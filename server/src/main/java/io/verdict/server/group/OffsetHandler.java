@@ -169,8 +169,23 @@ final class OffsetHandler {
         group.groupId(),
         new Reply<>(
             sink,
-            error -> OffsetFetchResponse.groupError(query, error.error(), client.requestVersion())),
+            error ->
+                OffsetFetchResponse.groupError(
+                    query, convertFetchError(query, error.error()), client.requestVersion())),
         (coordinator, result) -> coordinator.fetchOffsets(query, requireStable, result));
+  }
+
+  /**
+   * After NOT_COORDINATOR or COORDINATOR_NOT_AVAILABLE, librdkafka's consumer never repeats the
+   * fetch for its assignment, and reads nothing. KAFKA_STORAGE_ERROR is the only error after which
+   * it both looks up the coordinator and retries. A consumer always names its topics.
+   */
+  private Errors convertFetchError(OffsetFetchRequestGroup query, Errors error) {
+    return request.getConnection().isLibrdkafka()
+            && query.topics() != null
+            && (error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE)
+        ? Errors.KAFKA_STORAGE_ERROR
+        : error;
   }
 
   private static boolean hasPendingOffset(OffsetFetchResponseGroup result) {

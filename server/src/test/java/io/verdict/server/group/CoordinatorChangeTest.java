@@ -7,17 +7,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator changes between two requests of one operation. */
@@ -75,6 +82,45 @@ class CoordinatorChangeTest {
     listedIds.addAll(listGroups(previousId));
 
     assertThat(listedIds).contains(GROUP);
+  }
+
+  @Test
+  void expiresDepartedClassicMemberEarlyAtNextCoordinator() {
+    JoinGroupRequestData join = createJoin("departing").setGroupInstanceId(null);
+    String memberId = fixture.joinGroup(60_000).memberId();
+    int previousId = fixture.findCoordinator();
+    // With a pending member, the group does not become empty, which would be stored.
+    assertThat(joinGroup(join.setSessionTimeoutMs(6_000)).errorCode())
+        .isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
+    var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(memberId);
+    assertThat(fixture.<LeaveGroupResponseData>exchangeRequest(previousId, leave, 0).errorCode())
+        .isZero();
+
+    fixture.getProcess(previousId).losePower();
+    fixture.simulator.runFor(Duration.ofSeconds(10));
+
+    DescribeGroupsResponseData described =
+        fixture.callCoordinator(
+            new DescribeGroupsRequestData().setGroups(List.of(GROUP)),
+            5,
+            response -> response.groups().get(0).errorCode());
+    assertThat(described.groups().get(0).members()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"librdkafka, KAFKA_STORAGE_ERROR", "apache-kafka-java, NOT_COORDINATOR"})
+  void answersOffsetFetchAtPreviousCoordinatorWithAnErrorThatTheClientRetries(
+      String clientSoftwareName, Errors expectedError) {
+    fixture.commitOffset(1);
+    fixture.clientSoftwareName = clientSoftwareName;
+    int previousId = fixture.findCoordinator();
+    fixture.getProcess(previousId).pause();
+    CompletableFuture<OffsetFetchResponseData> response =
+        fixture.sendRequest(previousId, GroupFixture.createFetch(true), 7);
+    fixture.waitForOtherCoordinator(previousId);
+    fixture.getProcess(previousId).resume();
+
+    assertThat(Errors.forCode(fixture.awaitResult(response).errorCode())).isEqualTo(expectedError);
   }
 
   private List<String> listGroups(int brokerId) {
