@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.server.health.RecoveryProcedure;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,24 @@ class RestoredMetadataTest {
       lostOffset = commitRecord(clients, "restarted" + restoreCount);
       assertThat(lostOffset).isEqualTo(offset + 1);
     }
+  }
+
+  @Test
+  void restoreThatARecoveryCompletesReusesNoOffset() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    commitRecord(clients, "stored");
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    restartNodes();
+    long lostOffset = commitRecord(clients, "lost");
+
+    backup.replaceDisks(scenario.cluster.nodes);
+    scenario.cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
+    restartNodes();
+    new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
+    restartNodes();
+
+    assertThat(commitRecord(clients, "restored")).isGreaterThan(lostOffset);
   }
 
   /** Returns the record's offset. */

@@ -244,7 +244,8 @@ public final class Controller {
     @Override
     public byte[] createRecoveryCommand() {
       return MetadataRecord.CODEC.encode(
-          MetadataRecovery.createStartEntry(state.getImage(), ownReplica));
+          MetadataRecovery.createStartEntry(
+              state.getImage(), ownReplica, restore, context.loop().getWallClockMillis()));
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A metadata leader's work after {@code verdict recover}, when the log may be older than the
@@ -61,10 +62,17 @@ final class MetadataRecovery {
   }
 
   /** Returns the entry that starts a recovery, to follow the last entry of {@code replica}. */
-  static MetadataRecord.Entry createStartEntry(MetadataImage applied, Replica replica) {
+  static MetadataRecord.Entry createStartEntry(
+      MetadataImage applied,
+      Replica replica,
+      @Nullable MetadataRestore restore,
+      long wallClockMillis) {
     MetadataImage image = replayLog(applied, replica);
     // Running brokers can confirm the outdated settings as soon as this entry is committed.
     List<Change> changes = new ArrayList<>(RetentionSuspension.planChanges(image));
+    if (restore != null) {
+      changes.addAll(restore.planEpochChanges(image, replica, wallClockMillis));
+    }
     image.getBrokers().forEach(broker -> changes.add(invalidateRegistration(broker)));
     return new MetadataRecord.Entry(
         MetadataState.createRecoveryRequestId(replica.getTerm()), new MetadataDelta(changes));

@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,14 +23,23 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
 
   /** Returns no changes once the metadata has an entry from after the restore. */
   List<Change> planChanges(ClusterMetadata metadata, Replica replica, long wallClockMillis) {
-    if (replica.getMaxEntryTerm(metadata.getVersion()) > lastTerm) {
+    if (isApplied(metadata, replica)) {
       return List.of();
     }
-    // One more per second also passes an earlier restore of the same backup.
-    int ageSeconds =
-        (int)
-            Longs.constrainToRange(
-                (wallClockMillis - backupWallClockMillis) / 1_000, 0, MAX_AGE_SECONDS);
+    List<Change> changes = new ArrayList<>(planEpochChanges(metadata, replica, wallClockMillis));
+    changes.add(
+        new SetNextGroupId(
+            skipValues(
+                metadata.getNextGroupId(),
+                RecoveryPlanner.SKIPPED_GROUP_ID_COUNT + getAgeSeconds(wallClockMillis))));
+    return changes;
+  }
+
+  /** The part for an entry that starts a recovery, which skips group ids only at its end. */
+  List<Change> planEpochChanges(ClusterMetadata metadata, Replica replica, long wallClockMillis) {
+    if (isApplied(metadata, replica)) {
+      return List.of();
+    }
     PartitionChanges partitions = new PartitionChanges();
     for (PartitionMetadata partition : metadata.getPartitions()) {
       partitions.setLeader(
@@ -37,14 +47,21 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
           partition.leaderId(),
           partition.leaderIncarnationId(),
           skipValues(
-              partition.leaderEpoch(), PartitionMetadata.MIN_RESTORE_EPOCH_COUNT + ageSeconds));
+              partition.leaderEpoch(),
+              PartitionMetadata.MIN_RESTORE_EPOCH_COUNT + getAgeSeconds(wallClockMillis)));
     }
-    List<Change> changes = partitions.toChanges();
-    changes.add(
-        new SetNextGroupId(
-            skipValues(
-                metadata.getNextGroupId(), RecoveryPlanner.SKIPPED_GROUP_ID_COUNT + ageSeconds)));
-    return changes;
+    return partitions.toChanges();
+  }
+
+  private boolean isApplied(ClusterMetadata metadata, Replica replica) {
+    return replica.getMaxEntryTerm(metadata.getVersion()) > lastTerm;
+  }
+
+  /** Skipping one more value per second also passes an earlier restore of the same backup. */
+  private int getAgeSeconds(long wallClockMillis) {
+    return (int)
+        Longs.constrainToRange(
+            (wallClockMillis - backupWallClockMillis) / 1_000, 0, MAX_AGE_SECONDS);
   }
 
   /** Uses at most half of the remaining values. */
