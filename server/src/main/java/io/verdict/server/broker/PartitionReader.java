@@ -175,7 +175,13 @@ public final class PartitionReader {
         });
   }
 
-  private long skipGap(long offset) {
+  /** Returns whether {@code offset} follows a skipped offset, and is itself skipped. */
+  public boolean isInsideGap(long offset) {
+    return skipGap(offset - 1) > offset;
+  }
+
+  /** Returns the end of the gap that contains {@code offset}, or else {@code offset}. */
+  public long skipGap(long offset) {
     return partition.getState().gaps.skipGap(offset);
   }
 

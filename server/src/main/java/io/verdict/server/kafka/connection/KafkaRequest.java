@@ -26,6 +26,9 @@ public final class KafkaRequest {
   private static final Pattern STREAMS_PRODUCER_SUFFIX =
       Pattern.compile("-StreamThread-\\d+-producer$");
 
+  private static final Pattern STREAMS_RESTORE_CONSUMER_SUFFIX =
+      Pattern.compile("-(StreamThread|StateUpdater)-\\d+-restore-consumer$");
+
   /** A response up to this size is sent even when the memory for responses is exhausted. */
   private static final int SMALL_RESPONSE_BYTES = 64 << 10;
 
@@ -82,6 +85,11 @@ public final class KafkaRequest {
 
   public boolean isFromKafkaStreams() {
     return STREAMS_PRODUCER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find();
+  }
+
+  /** Returns whether the client id is that of a Kafka Streams consumer of changelogs. */
+  public boolean isFromStreamsRestoreConsumer() {
+    return STREAMS_RESTORE_CONSUMER_SUFFIX.matcher(Strings.nullToEmpty(header.clientId())).find();
   }
 
   /** Returns whether this is a write whose version does not name its transaction. */

@@ -276,6 +276,7 @@ final class FetchSession implements ConnectionAttachment {
             loop.getContext().loopIndex(),
             // Otherwise a slow client would get only the cached partitions, in every response.
             /* awaitsFirstRead= */ isIdle,
+            /* rejectsGapOffsets= */ request.isFromStreamsRestoreConsumer(),
             new MemoryBudget(partition.maxBytes, budgets.get(loopIndex)),
             (source, update) -> receiveUpdate(partition, source, update));
     partition.watch = watch;

@@ -18,6 +18,12 @@ final class PartitionWatch {
   /** Whether the first update waits for a disk read, instead of reporting the state at once. */
   final boolean awaitsFirstRead;
 
+  /**
+   * Whether an offset inside a recovery's gap is out of range. A Kafka Streams store with such a
+   * checkpoint holds the effects of lost records, and the error makes Streams rebuild it.
+   */
+  final boolean rejectsGapOffsets;
+
   /** Holds the records of each update until the session has sent or dropped them. */
   final MemoryBudget budget;
 
@@ -60,6 +66,7 @@ final class PartitionWatch {
       int expectedLeaderEpoch,
       int sessionLoopIndex,
       boolean awaitsFirstRead,
+      boolean rejectsGapOffsets,
       MemoryBudget budget,
       BiConsumer<PartitionWatch, Update> listener) {
     this.groupId = groupId;
@@ -67,6 +74,7 @@ final class PartitionWatch {
     this.expectedLeaderEpoch = expectedLeaderEpoch;
     this.sessionLoopIndex = sessionLoopIndex;
     this.awaitsFirstRead = awaitsFirstRead;
+    this.rejectsGapOffsets = rejectsGapOffsets;
     this.budget = budget;
     this.listener = listener;
   }

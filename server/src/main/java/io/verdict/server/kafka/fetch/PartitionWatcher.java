@@ -114,7 +114,8 @@ final class PartitionWatcher {
     Errors error = Leadership.checkLeader(partition, watch.expectedLeaderEpoch);
     if (partition == null || error != Errors.NONE) {
       sendUpdate(watch, Update.createError(error));
-    } else if (watch.nextOffset < partition.getLogStartOffset()) {
+    } else if (watch.nextOffset < partition.getLogStartOffset()
+        || isRejectedGapOffset(watch, partition, watch.nextOffset)) {
       sendUpdate(watch, Update.createError(Errors.OFFSET_OUT_OF_RANGE));
     } else if (watch.nextOffset > partition.getLogEndOffset()) {
       confirmOutOfRange(watch, partition);
@@ -126,6 +127,14 @@ final class PartitionWatcher {
         sendRecords(watch, partition, List.of(), 0, /* isSuspended= */ false);
       }
     }
+  }
+
+  /** A rebuild begins at the log start offset, which a deletion can move into a gap. */
+  private static boolean isRejectedGapOffset(
+      PartitionWatch watch, Partition partition, long offset) {
+    return watch.rejectsGapOffsets
+        && offset > partition.getLogStartOffset()
+        && partition.getReader().isInsideGap(offset);
   }
 
   /** A deposed leader's log is too short, and its error would reset the consumer's position. */
@@ -209,13 +218,18 @@ final class PartitionWatcher {
     }
     List<ByteBuffer> batches = result.batches();
     int sizeBytes = result.sizeBytes();
-    if (batches.isEmpty() || getEndOffset(batches.get(batches.size() - 1)) < result.nextOffset()) {
-      ByteBuffer marker = createGapMarker(partition, result.nextOffset() - 1);
+    long nextOffset = result.nextOffset();
+    if (isRejectedGapOffset(watch, partition, nextOffset)) {
+      // A compacted chunk can end where two gaps were merged, and a rebuild must continue.
+      nextOffset = partition.getReader().skipGap(nextOffset);
+    }
+    if (batches.isEmpty() || getEndOffset(batches.get(batches.size() - 1)) < nextOffset) {
+      ByteBuffer marker = createGapMarker(partition, nextOffset - 1);
       batches = new ArrayList<>(batches);
       batches.add(marker);
       sizeBytes += marker.remaining();
     }
-    watch.nextOffset = result.nextOffset();
+    watch.nextOffset = nextOffset;
     watch.budget.reserveBytes(sizeBytes);
     sendRecords(watch, partition, batches, sizeBytes, /* isSuspended= */ false);
   }

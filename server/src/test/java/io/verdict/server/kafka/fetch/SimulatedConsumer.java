@@ -31,12 +31,16 @@ final class SimulatedConsumer implements KafkaTransport {
   /** Zero while the consumer has no metadata. */
   Uuid topicId;
 
+  String clientId = "test";
   int maxWaitMillis = 500;
   int maxBytes = Integer.MAX_VALUE;
   int partitionMaxBytes = 1 << 20;
   Errors expectedError = Errors.NONE;
   boolean isReading = true;
   boolean isClosed;
+
+  /** Whether a control batch may start above the position, as it does at an offset gap. */
+  boolean allowsGaps;
 
   private final FetchFixture fixture;
   private final FetchSessionHandler session = new FetchSessionHandler(new LogContext(), 0);
@@ -71,7 +75,7 @@ final class SimulatedConsumer implements KafkaTransport {
     FetchSessionHandler.FetchRequestData data = builder.build();
     short version =
         data.canUseTopicIds() ? ApiKeys.FETCH.latestVersion() : LAST_VERSION_WITH_TOPIC_NAMES;
-    RequestHeader header = new RequestHeader(ApiKeys.FETCH, version, "test", 1);
+    RequestHeader header = new RequestHeader(ApiKeys.FETCH, version, clientId, 1);
     ByteBuffer frame =
         FetchRequest.Builder.forConsumer(version, maxWaitMillis, 1, data.toSend())
             .setMaxBytes(maxBytes)
@@ -107,8 +111,10 @@ final class SimulatedConsumer implements KafkaTransport {
             (partition, data) -> {
               assertThat(data.errorCode()).isEqualTo(expectedError.code());
               for (var batch : FetchResponse.recordsOrFail(data).batches()) {
-                assertThat(positions.put(partition.partition(), batch.nextOffset()))
-                    .isEqualTo(batch.baseOffset());
+                Long position = positions.put(partition.partition(), batch.nextOffset());
+                if (!(allowsGaps && batch.isControlBatch())) {
+                  assertThat(position).isEqualTo(batch.baseOffset());
+                }
               }
             });
   }
