@@ -427,6 +427,26 @@ class MetadataRecoveryTest {
   }
 
   @Test
+  void keepsUnknownBrokersReplicaOfALostTopicDespiteAnOutdatedSurvivor() throws IOException {
+    SimulatedNode broker = registerBrokerInLostInterval();
+    broker.killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    int groupId = createTopicWithRecords("moved", 3);
+    restartNodes(List.of(broker));
+    movePastOutdatedReplica(groupId, broker);
+    loseControllerMajority();
+    broker.killProcess();
+
+    createProcedure().recoverCluster();
+    startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
+    assertThat(getGroupId("__recovered-1")).isEqualTo(groupId);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @Test
   void secondRunContinuesFromTheOutdatedSurvivor() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     SimulatedNode broker = movePastOutdatedReplica(groupId);
@@ -473,6 +493,11 @@ class MetadataRecoveryTest {
   /** Returns the broker that joins in the lost interval, and gets the partition's only replica. */
   private SimulatedNode movePastOutdatedReplica(int groupId) {
     SimulatedNode broker = registerBrokerInLostInterval();
+    movePastOutdatedReplica(groupId, broker);
+    return broker;
+  }
+
+  private void movePastOutdatedReplica(int groupId, SimulatedNode broker) {
     SimulatedNode outdatedBroker = scenario.cluster.getHosts(groupId).get(0);
     outdatedBroker.killProcess();
     scenario.runFor(Duration.ofSeconds(10));
@@ -482,7 +507,6 @@ class MetadataRecoveryTest {
                 new ReassignPartition("moved", 0, new int[] {broker.getNodeId()})));
     scenario.runFor(Duration.ofSeconds(10));
     commitRecords("moved");
-    return broker;
   }
 
   private SimulatedNode registerBrokerInLostInterval() {

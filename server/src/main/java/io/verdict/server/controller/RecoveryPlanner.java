@@ -60,14 +60,8 @@ public final class RecoveryPlanner {
     if (metadata.getClusterVersion() >= Versions.V3) {
       UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
       unlocated.addRange(metadata.getNextGroupId(), nextGroupId);
-      for (PartitionMetadata partition : metadata.getPartitions()) {
-        if (!inventory.hasVoterMajority(partition.groupId())) {
-          unlocated.addGroup(partition.groupId());
-        } else {
-          unlocated.removeGroup(partition.groupId());
-        }
-      }
-      inventory.listUnknownPartitions(metadata).forEach(unlocated::removeGroup);
+      metadata.getPartitions().forEach(partition -> updateMark(unlocated, partition.groupId()));
+      inventory.listUnknownPartitions(metadata).forEach(groupId -> updateMark(unlocated, groupId));
       changes.add(unlocated.createChange());
     }
     return changes;
@@ -77,7 +71,7 @@ public final class RecoveryPlanner {
   List<Change> planAdoption(UUID recoveredTopicId) {
     UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
     for (int groupId : inventory.listUnplacedPartitions(metadata)) {
-      unlocated.removeGroup(groupId);
+      updateMark(unlocated, groupId);
       PartitionMetadata partition = metadata.getPartition(groupId);
       if (partition != null) {
         correctPlacement(partition);
@@ -87,6 +81,14 @@ public final class RecoveryPlanner {
     changes.addAll(partitions.toChanges());
     changes.add(unlocated.createChange());
     return changes;
+  }
+
+  private void updateMark(UnlocatedGroups unlocated, int groupId) {
+    if (inventory.hasVoterMajority(groupId)) {
+      unlocated.removeGroup(groupId);
+    } else {
+      unlocated.addGroup(groupId);
+    }
   }
 
   private void correctPlacement(PartitionMetadata partition) {
