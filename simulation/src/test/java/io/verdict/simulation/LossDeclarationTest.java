@@ -131,6 +131,24 @@ class LossDeclarationTest {
   }
 
   @Test
+  void keyHandlesAroundASecondRestoreResolveToACommitInItsBackup() throws IOException {
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    clients.acknowledgeLoss(clients.getLoss());
+    Instant creationTime = clients.getNow();
+    clients.commitNewKey(clients.openProducer(null), "order");
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes();
+    Handle earlier = clients.createKeyHandle("order");
+    restoreNodes(backup);
+    var closedProducer = clients.openProducer(null);
+    clients.waitFor(closedProducer.closeAsync());
+    Handle later = clients.commitKey(closedProducer, "order", creationTime).handle();
+
+    assertThat(clients.resolveHandle(earlier)).isInstanceOf(Committed.class);
+    assertThat(clients.resolveHandle(later)).isInstanceOf(Committed.class);
+  }
+
+  @Test
   void latestTransactionIsLostUntilItsIdOpensAgain() throws IOException {
     clients.commitNewKey(clients.openProducer("checkout"), "kept");
     restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));

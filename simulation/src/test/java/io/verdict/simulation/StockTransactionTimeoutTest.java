@@ -118,8 +118,7 @@ class StockTransactionTimeoutTest {
   }
 
   /** In cluster version 2 only the partition enforces the timeout. */
-  @Test
-  void includesPausesOfHealthyBrokers() {
+  private void beginTransactionInVersion2() {
     ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
     var components =
         new ComponentConfigs(
@@ -134,6 +133,23 @@ class StockTransactionTimeoutTest {
     client = new BlockingKafkaClient(scenario, /* isJava= */ true);
     producer = client.initializeProducer(TRANSACTIONAL_ID, TIMEOUT);
     beginTransaction();
+  }
+
+  @Test
+  void includesPausesOfOneBrokerAtATime() {
+    beginTransactionInVersion2();
+
+    for (int round = 0; round < 16; round++) {
+      scenario.cluster.brokers.get(round % 3).getProcess().pauseFor(Duration.ofMillis(4_200));
+      scenario.runFor(Duration.ofMillis(4_800));
+    }
+
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @Test
+  void includesPausesOfHealthyBrokers() {
+    beginTransactionInVersion2();
 
     for (int round = 0; round < 375; round++) {
       scenario.cluster.brokers.forEach(

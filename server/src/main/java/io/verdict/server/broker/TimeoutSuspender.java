@@ -3,6 +3,7 @@ package io.verdict.server.broker;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import java.util.concurrent.TimeUnit;
 
@@ -32,10 +33,12 @@ final class TimeoutSuspender {
       return;
     }
     lastMonotonicNanos = nowNanos;
-    // A shorter pause does not make a broker count as down.
+    // A shorter pause does not make a broker count as down. The other replicas may have run
+    // meanwhile, and only from version 3 on does the shard then enforce the timeout.
     boolean wasPaused =
-        elapsedNanos - INTERVAL_NANOS
-            > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
+        cluster.getMetadata().getClusterVersion() >= Versions.V3
+            && elapsedNanos - INTERVAL_NANOS
+                > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
     for (Partition partition : partitions) {
       for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
         if (!transaction.isNative) {

@@ -90,13 +90,11 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
    */
   private boolean mayHaveLostAnswer(KeyRecord commit, long handleTimeMillis) {
     Timeline.Loss loss = findPrecedingLoss(commit);
-    if (loss == null) {
-      return false;
-    }
-    // A later handle has its key's age subtracted from its log time, which can enter the gap.
-    long gapDepthMillis = loss.gapEndMillis() - handleTimeMillis;
-    boolean isUnderstated = gapDepthMillis > 0 && gapDepthMillis <= MAX_KEY_AGE_MILLIS;
-    return !isUnderstated && mayHaveLostCommit(commit, handleTimeMillis);
+    // A later handle can lie in a gap: it was issued just before a later loss, or has its key's age
+    // subtracted from its log time.
+    return loss != null
+        && mayHaveLostCommit(commit, handleTimeMillis)
+        && !state.getTimeline().isNearTimeAfter(loss, handleTimeMillis, MAX_KEY_AGE_MILLIS);
   }
 
   private boolean mayHaveLostCommit(@Nullable KeyRecord record, long handleTimeMillis) {

@@ -9,6 +9,7 @@ import io.verdict.protocol.transaction.LostInterval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,19 @@ final class Timeline {
     return losses.stream()
         .anyMatch(
             loss -> loss.gapStartMillis() < logTimeMillis && logTimeMillis < loss.gapEndMillis());
+  }
+
+  /**
+   * Returns whether a log time is within {@code marginMillis} of a gap's edge after {@code first}'s
+   * start.
+   */
+  boolean isNearTimeAfter(Loss first, long logTimeMillis, long marginMillis) {
+    return losses.stream()
+        .flatMapToLong(loss -> LongStream.of(loss.gapStartMillis(), loss.gapEndMillis()))
+        .anyMatch(
+            edgeMillis ->
+                edgeMillis >= first.gapEndMillis()
+                    && Math.abs(edgeMillis - logTimeMillis) <= marginMillis);
   }
 
   long toRunningTime(long logTimeMillis) {
