@@ -12,5 +12,5 @@
   every short pause as an outage; now only one beyond the broker timeout does.
 - **Cost:** after an outage, an abandoned transaction blocks readers for its remaining time. Brokers scan their open transactions each second.
 - **Limits:** an outage counts until it is detected, for about 3 s. Each partition measures for itself, so an available one counts the outage of another.
-  A native transaction's timeout, which its producer enforces too, is not extended.
+  A native transaction's timeout, which its producer enforces too, is [not extended](bug-outage-counts-towards-native-timeout.md).
 - **Tests:** `StockTransactionTimeoutTest`.

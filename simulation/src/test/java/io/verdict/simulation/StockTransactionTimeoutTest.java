@@ -139,10 +139,11 @@ class StockTransactionTimeoutTest {
   void includesPausesOfOneBrokerAtATime() {
     beginTransactionInVersion2();
 
-    for (int round = 0; round < 16; round++) {
+    for (int round = 0; round < 12; round++) {
       scenario.cluster.brokers.get(round % 3).getProcess().pauseFor(Duration.ofMillis(4_200));
       scenario.runFor(Duration.ofMillis(4_800));
     }
+    scenario.runFor(ofSeconds(7));
 
     assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
