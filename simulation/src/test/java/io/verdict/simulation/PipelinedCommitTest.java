@@ -12,6 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,7 +27,6 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
 class PipelinedCommitTest implements SimulatedSocket.Handler {
@@ -52,9 +56,6 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "frequent-commits-block-other-client: each 500 ms wait sees another change",
-      withExceptions = AssertionError.class)
   void commitSucceedsWhileAnotherClientCommitsTenTimesPerSecond() {
     BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
     commitOffset(other);
@@ -70,6 +71,117 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     }
 
     assertThat(errors).contains(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
+  void pipelinedCommitsSucceedWhileAnotherClientCommits(String softwareName) {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator(softwareName);
+
+    for (int offset = 1; offset <= 100; offset++) {
+      if (offset <= 70) {
+        commitOffset(other);
+      }
+      if (offset > 5) {
+        sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
+      }
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(pendingHeaders).as("unanswered commits").isEmpty();
+    assertThat(errors.subList(0, 45)).containsOnly(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(100);
+  }
+
+  @Test
+  void commitSucceedsWhileAnotherClientAlternatesBetweenItsPartitions() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+    errors.clear();
+    OffsetCommitRequestData commit = KafkaRequests.createOffsetCommit(GROUP_ID, 1);
+    commit.setTopics(
+        Topics.PERMANENT.stream()
+            .map(name -> commit.topics().get(0).duplicate().setName(name))
+            .toList());
+
+    for (int step = 0; step < 100; step++) {
+      if (step % 4 == 0) {
+        other.connections.sendToCoordinator(
+            CoordinatorType.GROUP,
+            GROUP_ID,
+            commit.duplicate().setTopics(List.of(commit.topics().get(step / 4 % 2))),
+            (error, response) -> {});
+      } else if (pendingHeaders.isEmpty()) {
+        sendRequest(socket, commit);
+      }
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(errors).contains(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyCommittedTransactionsSupersedeACommit(boolean isCommit) {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    InitProducerIdResponseData producer = other.initializeProducer("id");
+    SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
+    errors.clear();
+    var topic =
+        new TxnOffsetCommitRequestTopic()
+            .setName(Topics.PERMANENT.get(0))
+            .setPartitions(List.of(new TxnOffsetCommitRequestPartition()));
+
+    for (int step = 0; step < 30; step++) {
+      other.callCoordinator(
+          CoordinatorType.GROUP,
+          GROUP_ID,
+          new TxnOffsetCommitRequestData()
+              .setGroupId(GROUP_ID)
+              .setTransactionalId("id")
+              .setProducerId(producer.producerId())
+              .setProducerEpoch(producer.producerEpoch())
+              .setTopics(List.of(topic)));
+      assertThat(other.endTransaction("id", producer, isCommit)).isEqualTo(Errors.NONE);
+      producer.setProducerEpoch((short) (producer.producerEpoch() + 1));
+      if (step == 3) {
+        sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 7));
+      }
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(errors)
+        .containsExactly(isCommit ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  @Test
+  void abandonedPipelinedCommitsDoNotSupersedeALaterCommit() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket abandoned = connectToCoordinator("apache-kafka-java");
+    List<Errors> laterErrors = new ArrayList<>();
+
+    for (int offset = 1; offset <= 8; offset++) {
+      sendRequest(abandoned, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
+      scenario.runFor(Duration.ofMillis(50));
+      if (offset == 2) {
+        ApiMessage later = KafkaRequests.createOffsetCommit(GROUP_ID, 100);
+        other.connections.callWithRetries(
+            callback ->
+                other.connections.sendToCoordinator(
+                    CoordinatorType.GROUP, GROUP_ID, later, callback),
+            (error, response) -> laterErrors.add(error));
+      }
+    }
+    abandoned.close();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(laterErrors).containsExactly(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(100);
   }
 
   @Override
@@ -105,6 +217,12 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     pendingHeaders.add(header);
     socket.sendFrame(
         RequestUtils.serialize(header.data(), header.headerVersion(), request, version));
+  }
+
+  private static long fetchOffset(BlockingKafkaClient client) {
+    return KafkaRequests.getCommittedOffset(
+        client.callCoordinator(
+            CoordinatorType.GROUP, GROUP_ID, KafkaRequests.createOffsetFetch(GROUP_ID)));
   }
 
   private static void commitOffset(BlockingKafkaClient client) {

@@ -41,6 +41,21 @@ public record NodeTiming(Timing timing) {
     return 2 * new ReplicationTiming(timing).getProbeIntervalNanos();
   }
 
+  /** Returns how long a broker waits for the close that follows an abandoned Kafka request. */
+  public long getCloseWaitNanos() {
+    return timing.getDurableResponseNanos();
+  }
+
+  /** Returns the longest interval between an offset's commits at which most such waits see one. */
+  public long getContendedCommitIntervalNanos() {
+    return 3 * getCloseWaitNanos() / 2;
+  }
+
+  /** Returns how long an offset commit waits for another client's commit to supersede it. */
+  public long getContendedCommitTimeoutNanos() {
+    return 4 * getCloseWaitNanos();
+  }
+
   /** Returns how long a broker waits for the controllers before it has a Kafka client retry. */
   public long getDelegatedRequestTimeoutNanos() {
     return 10 * timing.getDurableResponseNanos();

@@ -182,13 +182,14 @@ final class AdminHandler {
               request.sendResponse(response);
             });
     for (String name : names) {
-      loop.changeOffsets(
-          request,
-          /* isRetried= */ false,
-          validator.checkGroup(Operation.DELETE, name),
-          name,
-          collector.addPart(error -> createDeletionError(name, error.error())),
-          coordinator -> groups -> groups.deleteGroups(client, List.of(name)));
+      new OffsetChange<>(
+              loop,
+              request,
+              OffsetChange.Kind.DELETION,
+              name,
+              collector.addPart(error -> createDeletionError(name, error.error())),
+              coordinator -> groups -> groups.deleteGroups(client, List.of(name)))
+          .executeRequest(validator.checkGroup(Operation.DELETE, name));
     }
   }
 

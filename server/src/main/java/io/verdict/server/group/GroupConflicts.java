@@ -44,17 +44,25 @@ final class GroupConflicts {
     tracker =
         new ChangeTracker<>(
             hasRecords ? clock.getMonotonicNanos() : Long.MIN_VALUE,
-            (int) Math.min(MAX_RESOURCE_COUNT, heapLimitBytes / HEAP_LIMIT_BYTES_PER_RESOURCE));
+            getMaxResourceCount(heapLimitBytes));
   }
 
   /** Records a request's changes, or throws {@link ConflictException} and records none. */
   void admitChanges(List<?> resources, RequestOrder order) {
+    if (!tryAdmitChanges(resources, order)) {
+      throw new ConflictException();
+    }
+  }
+
+  /** Records a request's changes, or returns false and records none. */
+  boolean tryAdmitChanges(List<?> resources, RequestOrder order) {
     List<Long> hashes = resources.stream().map(GroupConflicts::hashResource).toList();
     if (hashes.stream().anyMatch(hash -> tracker.hasConflict(hash, order))) {
-      throw new ConflictException();
+      return false;
     }
     long nowNanos = clock.getMonotonicNanos();
     hashes.forEach(hash -> tracker.recordChange(hash, nowNanos, order));
+    return true;
   }
 
   /** Admits the records of {@code result}, which must not have been applied, and returns it. */
@@ -64,20 +72,43 @@ final class GroupConflicts {
     return result;
   }
 
-  /** Returns whether {@link #admitRecords} would throw. */
-  boolean hasConflict(CoordinatorResult<?, CoordinatorRecord> result, RequestOrder order) {
-    return listOffsetKeys(result).stream()
-        .anyMatch(key -> tracker.hasConflict(hashResource(key), order));
+  boolean hasConflict(List<?> resources, RequestOrder order) {
+    return !listConflicts(resources, order).isEmpty();
   }
 
-  private static List<?> listOffsetKeys(CoordinatorResult<?, CoordinatorRecord> result) {
+  /**
+   * Returns whether there are conflicts, and other sessions change each conflicting resource at
+   * least every {@code intervalNanos}.
+   */
+  boolean hasOnlyRecurringConflicts(List<?> resources, RequestOrder order, long intervalNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    List<Long> hashes = listConflicts(resources, order);
+    return !hashes.isEmpty()
+        && hashes.stream()
+            .allMatch(
+                hash ->
+                    tracker.hasRecurringChanges(hash, order.sessionId(), nowNanos, intervalNanos));
+  }
+
+  private List<Long> listConflicts(List<?> resources, RequestOrder order) {
+    return resources.stream()
+        .map(GroupConflicts::hashResource)
+        .filter(hash -> tracker.hasConflict(hash, order))
+        .toList();
+  }
+
+  static int getMaxResourceCount(long heapLimitBytes) {
+    return (int) Math.min(MAX_RESOURCE_COUNT, heapLimitBytes / HEAP_LIMIT_BYTES_PER_RESOURCE);
+  }
+
+  static List<?> listOffsetKeys(CoordinatorResult<?, CoordinatorRecord> result) {
     return result.records().stream()
         .map(CoordinatorRecord::key)
         .filter(OffsetCommitKey.class::isInstance)
         .toList();
   }
 
-  private static long hashResource(Object resource) {
+  static long hashResource(Object resource) {
     return Hashing.farmHashFingerprint64()
         .hashString(resource.toString(), StandardCharsets.UTF_8)
         .asLong();

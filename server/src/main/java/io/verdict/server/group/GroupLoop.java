@@ -1,7 +1,6 @@
 package io.verdict.server.group;
 
 import io.verdict.protocol.InvariantViolation;
-import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
@@ -13,9 +12,6 @@ import io.verdict.server.broker.KeyedLog;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.WriteHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
-import io.verdict.server.kafka.connection.KafkaRequest;
-import io.verdict.server.kafka.connection.SendTimeBounds;
-import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import io.verdict.server.kafka.transaction.CurrentTransactionReader;
 import io.verdict.server.kafka.transaction.ShardClient;
 import io.verdict.server.runtime.LoopContext;
@@ -24,9 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -138,60 +132,6 @@ final class GroupLoop {
           reply,
           (owner, ownerReply) -> owner.runOperation(groupId, ownerReply, operation));
     }
-  }
-
-  /**
-   * Runs an {@code operation} that changes offsets, unless they may have changed after {@code
-   * request} was sent.
-   *
-   * @param isRetried whether every client repeats this request after a retriable error
-   */
-  <T> void changeOffsets(
-      KafkaRequest request,
-      boolean isRetried,
-      Errors refusal,
-      String consumerGroupId,
-      Reply<T> reply,
-      Function<PartitionCoordinator, PartitionCoordinator.WriteOperation<T>> operation) {
-    SendTimeBounds sendTime = request.getConnection().getSendTime();
-    RequestOrder orderIfOpen =
-        isRetried || request.getConnection().isJavaClient()
-            ? sendTime.getProvenOrder(Bound::monotonicNanos)
-            : sendTime.getArrivalOrder(Bound::monotonicNanos);
-    // Only a request that can then succeed waits for a close. The bounds advance while the
-    // connection is idle, which it would never be again if each queued request waited.
-    AtomicBoolean isAdmissibleIfOpen = new AtomicBoolean();
-    BiConsumer<RequestOrder, Reply<T>> attempt =
-        (order, attemptReply) ->
-            callCoordinator(
-                refusal,
-                consumerGroupId,
-                attemptReply,
-                (coordinator, result) ->
-                    coordinator.executeWrite(
-                        groups -> {
-                          var changes = operation.apply(coordinator).generateRecords(groups);
-                          GroupConflicts conflicts = coordinator.getConflicts();
-                          try {
-                            return conflicts.admitRecords(changes, order);
-                          } catch (GroupConflicts.ConflictException e) {
-                            isAdmissibleIfOpen.set(!conflicts.hasConflict(changes, orderIfOpen));
-                            throw e;
-                          }
-                        },
-                        result));
-    attempt.accept(
-        sendTime.getSettledOrder(Bound::monotonicNanos),
-        new Reply<>(
-            result -> {
-              if (isAdmissibleIfOpen.get()) {
-                sendTime.awaitClose(
-                    () -> attempt.accept(orderIfOpen, reply), () -> reply.sendResult(result));
-              } else {
-                reply.sendResult(result);
-              }
-            },
-            reply.errorFactory()));
   }
 
   /** As {@link #callCoordinator}, but a partition without records yields {@code emptyResult}. */

@@ -64,22 +64,25 @@ final class OffsetHandler {
         new Reply<>(
             result -> request.sendResponse(response.merge(result).build().data()),
             error -> OffsetCommitRequest.getErrorResponse(data, error.error()));
-    loop.changeOffsets(
-        request,
-        /* isRetried= */ data.generationIdOrMemberEpoch() >= 0,
-        refusal,
-        data.groupId(),
-        reply,
-        coordinator ->
-            groups -> {
-              OffsetCommitRequestTopic topic = data.topics().get(0);
-              coordinator.admitOffset(
-                  new OffsetCommitKey()
-                      .setGroup(data.groupId())
-                      .setTopic(topic.name())
-                      .setPartition(topic.partitions().get(0).partitionIndex()));
-              return groups.commitOffset(client, data);
-            });
+    new OffsetChange<>(
+            loop,
+            request,
+            data.generationIdOrMemberEpoch() >= 0
+                ? OffsetChange.Kind.MEMBER_COMMIT
+                : OffsetChange.Kind.NON_MEMBER_COMMIT,
+            data.groupId(),
+            reply,
+            coordinator ->
+                groups -> {
+                  OffsetCommitRequestTopic topic = data.topics().get(0);
+                  coordinator.admitOffset(
+                      new OffsetCommitKey()
+                          .setGroup(data.groupId())
+                          .setTopic(topic.name())
+                          .setPartition(topic.partitions().get(0).partitionIndex()));
+                  return groups.commitOffset(client, data);
+                })
+        .executeRequest(refusal);
   }
 
   private void removeInvalidPartitions(
@@ -254,13 +257,14 @@ final class OffsetHandler {
         new Reply<>(
             result -> request.sendResponse(addErrors(result, errorsByTopic)),
             error -> new OffsetDeleteResponseData().setErrorCode(error.error().code()));
-    loop.changeOffsets(
-        request,
-        /* isRetried= */ false,
-        refusal,
-        data.groupId(),
-        reply,
-        coordinator -> groups -> groups.deleteOffsets(client, data));
+    new OffsetChange<>(
+            loop,
+            request,
+            OffsetChange.Kind.DELETION,
+            data.groupId(),
+            reply,
+            coordinator -> groups -> groups.deleteOffsets(client, data))
+        .executeRequest(refusal);
   }
 
   private static OffsetDeleteResponseData addErrors(

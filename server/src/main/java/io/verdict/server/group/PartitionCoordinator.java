@@ -3,6 +3,7 @@ package io.verdict.server.group;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Worker;
 import io.verdict.server.broker.KeyedLog;
@@ -72,6 +73,7 @@ final class PartitionCoordinator {
   private final SessionTracker sessions;
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
+  private final OffsetContention contention;
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
   private final StaticMemberIds staticMemberIds = new StaticMemberIds();
   private final PartitionOwnership ownership;
@@ -117,6 +119,9 @@ final class PartitionCoordinator {
     this.joinBudget = new JoinBudget(context.loop(), heap::getLimitBytes);
     this.conflicts =
         new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
+    this.contention =
+        new OffsetContention(
+            context.loop(), new NodeTiming(context.cluster().getTiming()), heap.getLimitBytes());
     this.retention = factory.createRetention(context.cluster(), clock);
     this.timers =
         new CoordinatorTimers(
@@ -164,6 +169,10 @@ final class PartitionCoordinator {
 
   GroupConflicts getConflicts() {
     return conflicts;
+  }
+
+  OffsetContention getContention() {
+    return contention;
   }
 
   ProducerConnections getProducerConnections() {
@@ -402,6 +411,7 @@ final class PartitionCoordinator {
 
   private void runMaintenance() {
     joinBudget.releaseExpiredReservations();
+    contention.removeExpiredEntries();
     ErrorCode error = partition.getReplica().getAppendError();
     if (!isActive() || error == ErrorCode.NO_QUORUM) {
       // An isolated leader never hears of its successor, and its clients must look for that one.
@@ -548,6 +558,9 @@ final class PartitionCoordinator {
         transactionId == null
             ? RecordBatch.NO_PRODUCER_ID
             : transactions.addRecord(transactionId, record);
+    if (transactionId != null) {
+      contention.trackTransactionalWrite(transactionId, record);
+    }
     groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, trackRecord(record));
   }
 
@@ -561,6 +574,7 @@ final class PartitionCoordinator {
 
   private void applyOutcome(TransactionId transactionId, boolean committed) {
     if (!isClosed) {
+      contention.trackOutcome(transactionId, transactions.getOffsetKeys(transactionId), committed);
       transactions
           .removeTransaction(transactionId)
           .ifPresent(

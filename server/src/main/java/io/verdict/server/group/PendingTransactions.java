@@ -169,6 +169,11 @@ final class PendingTransactions {
     return transaction.alias();
   }
 
+  Set<ApiMessage> getOffsetKeys(TransactionId id) {
+    PendingTransaction transaction = transactions.get(id);
+    return transaction == null ? Set.of() : transaction.latestOffsets().keySet();
+  }
+
   boolean isPending(TransactionId id) {
     return transactions.containsKey(id);
   }

@@ -1,6 +1,9 @@
 package io.verdict.server.kafka.connection;
 
 import io.verdict.protocol.RequestOrder;
+import io.verdict.protocol.timing.NodeTiming;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -21,6 +24,7 @@ public final class SendTimeBounds {
   private final long sessionId;
   private final long acceptNanos;
   private final Runnable recordResponseTask = this::recordResponseIfIdle;
+  private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
   private Bound provenBound;
   private Bound arrivalBound;
 
@@ -28,6 +32,13 @@ public final class SendTimeBounds {
   private Bound settledBound = UNKNOWN;
 
   private long sequence;
+  private long arrivalNanos;
+  private long earliestSendNanos = Long.MIN_VALUE;
+
+  /** Becomes {@link #earliestSendNanos} if the connection is open at the active time below. */
+  private long unconfirmedSendNanos = Long.MIN_VALUE;
+
+  private long confirmationActiveNanos = Long.MIN_VALUE;
 
   SendTimeBounds(KafkaLoop loop, KafkaConnection connection) {
     this.loop = loop;
@@ -63,6 +74,25 @@ public final class SendTimeBounds {
     Bound latestBound = getLatestBound();
     boolean mayBeDelayed = latestBound.monotonicNanos() > earliestSendNanos + getCloseWaitNanos();
     return createOrder(clock, mayBeDelayed ? provenBound : latestBound);
+  }
+
+  /** Returns when the running request was received, which is an upper bound of its send time. */
+  public long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  /**
+   * Returns a lower bound of the running request's send time that is valid for a pipelined request.
+   * It advances without a wait: to the proven bound at an earlier call that no close has followed.
+   */
+  public long pollEarliestSendNanos() {
+    long activeNanos = loop.getEventLoop().getActiveNanos();
+    if (activeNanos >= confirmationActiveNanos) {
+      earliestSendNanos = unconfirmedSendNanos;
+      unconfirmedSendNanos = provenBound.monotonicNanos();
+      confirmationActiveNanos = activeNanos + getCloseWaitNanos();
+    }
+    return Math.max(earliestSendNanos, settledBound.monotonicNanos());
   }
 
   /** Returns how many requests the connection has started, including the running one. */
@@ -109,6 +139,7 @@ public final class SendTimeBounds {
 
   /** Called before a received request is queued. */
   void recordArrival() {
+    queuedArrivalNanos.add(loop.getEventLoop().getMonotonicNanos());
     if (connection.isIdle() && !loop.pauses.hasResumedRecently()) {
       arrivalBound = captureBound();
     }
@@ -116,6 +147,7 @@ public final class SendTimeBounds {
 
   void recordStart() {
     sequence++;
+    arrivalNanos = queuedArrivalNanos.remove();
   }
 
   /** Requests that are read in this iteration were sent before the response. */
@@ -145,7 +177,7 @@ public final class SendTimeBounds {
   }
 
   private long getCloseWaitNanos() {
-    return loop.getContext().cluster().getTiming().getDurableResponseNanos();
+    return new NodeTiming(loop.getContext().cluster().getTiming()).getCloseWaitNanos();
   }
 
   private Bound captureBound() {
