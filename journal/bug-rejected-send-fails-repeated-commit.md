@@ -2,20 +2,29 @@
 
 Found by reading [an earlier fix](bug-late-batch-visible-after-fencing.md). While a commit is unfinished, the Java client's `send` throws, but keeps
 its record and transmits it before it repeats EndTxn. Any error for that batch fails the commit without another request. It got a fatal
-error, or, after fencing, an abortable one, although the transaction had committed.
+error, or an abortable one, although the transaction had committed.
 
-Before such a batch gets an abortable error, the broker now reads the transaction's status, and answers a commit with the fatal error, which means an unknown outcome.
-That costs a refused batch one round trip to the shard.
+**Fixed: most abortable errors.** Before such a batch is refused as fenced, too large or invalid, the broker reads the transaction's status, and answers a commit with the fatal
+error, which means an unknown outcome. That costs a refused batch one round trip to the shard. Without a state-log quorum, the batch gets a retriable error
+unless its partition has the transaction open. A new transaction's pipelined batches are then refused one retry later each.
 
-The commit still fails, and no broker can prevent that: only an acknowledged batch lets the client repeat EndTxn. Storing the batch in the committed
-transaction would break fencing, and discarding it would [lose an acknowledged record](bug-discarded-batch-acknowledged.md).
+**No broker can make the repetition succeed.** In the source of client 4.4, `TransactionManager.nextRequest` withholds EndTxn while a batch is incomplete,
+and `Sender.completeBatch` has only these cases:
 
-Also open, as in release 0.2:
+| The batch gets | Result |
+|---|---|
+| No answer, a retriable error, or a split | It stays incomplete, and fails at `delivery.timeout.ms` |
+| Any other error | `handleFailedBatch` enters an error state, in which the queued EndTxn fails unsent |
+| Success, and is discarded | Implemented and reverted: it [loses an acknowledged record](bug-discarded-batch-acknowledged.md) |
+| Success, and joins the committed transaction | A record appears after its commit, and even after fencing |
+| Success, and joins the next transaction | That transaction commits a record that the application never gave it |
 
-- Without a state-log quorum the batch is refused as abortable. It has the same bytes as a write of an open transaction, which must be refused quickly.
-- By its code, the client fails the commit by itself if the batch reaches `delivery.timeout.ms`, which always happens in a partition that the transaction has not written to.
+**Nor can it prevent every abortable error.** The abort that follows fails, so an application that waits for it repeats nothing.
 
-The abort that follows then fails, so an application that waits for it repeats nothing.
+- For a partition that the transaction has not written to, `isSendToPartitionAllowed` is false. The client sends neither the batch nor EndTxn, and
+  fails the commit by itself at `delivery.timeout.ms`. It also does so after a longer outage, or if it refuses the record itself, as for a denied topic.
+- If the quorum is lost before the partition learns of the commit, the partition's state and the batch equal those of an open transaction. That one must be refused at once
+  (`KafkaFailoverIT.refusesATransactionWithoutAQuorumAndRecovers`). Making both wait would give up that promise, and help only until `delivery.timeout.ms`.
 
-Test: `RegisteredTransactionTest.batchAfterItsCommitIsNotAbortableAfterFencing`. Its `batchAfterItsCommitIsNotAbortableWithoutAQuorum` and
-`RepeatedCommitIT.repeatedCommitSucceedsAfterARejectedSend` are expected to fail.
+Tests: in `RegisteredTransactionTest`, `batchAfterItsCommitIsNotAbortableAfterFencing`, `batchAfterItsCommitIsNotAbortableWithoutAQuorum` and `invalidBatchIsAbortableOnlyBeforeItsCommit`.
+Its `batchAfterACommitThatItsPartitionMissedIsNotAbortableWithoutAQuorum` and `RepeatedCommitIT.repeatedCommitSucceedsAfterARejectedSend` are expected to fail.

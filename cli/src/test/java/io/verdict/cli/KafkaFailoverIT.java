@@ -9,6 +9,7 @@ import static io.verdict.cli.StockClients.getValues;
 import static io.verdict.cli.StockClients.pollToOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
@@ -192,6 +193,26 @@ class KafkaFailoverIT {
       producer.commitTransaction();
       assertThat(getValues(clients.readPartition(partition, offset + 1)))
           .containsExactly("committed", "last");
+    }
+  }
+
+  /** The later batches are retriable until the client has renumbered them after the first one. */
+  @Test
+  void refusesANewTransactionWithPipelinedBatchesWithoutAQuorum() throws IOException {
+    clients.createTopic("orders", 1);
+    try (KafkaProducer<String, String> producer = clients.openTransactionalProducer("checkout")) {
+      beginTransaction(producer, "orders", "committed");
+      producer.commitTransaction();
+      cluster.processes().getNodes(Role.CONTROLLER).forEach(LocalNode::killProcess);
+
+      producer.beginTransaction();
+      for (int count = 0; count < 5; count++) {
+        var unused = producer.send(new ProducerRecord<>("orders", "x".repeat(20_000)));
+      }
+      assertThat(Throwables.getCausalChain(catchThrowable(producer::commitTransaction)))
+          .hasAtLeastOneElementOfType(TransactionAbortableException.class);
+      cluster.processes().startCluster();
+      producer.abortTransaction();
     }
   }
 

@@ -17,6 +17,7 @@ import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -31,6 +32,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -149,16 +152,40 @@ class RegisteredTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "rejected-send-fails-repeated-commit: a write without a quorum is refused at once")
   void batchAfterItsCommitIsNotAbortableWithoutAQuorum() {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
-    SimulatedNode leader = scenario.cluster.findLeader(getGroupId(WRITTEN));
-    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
-    scenario.runFor(ofSeconds(5));
 
-    assertThat(client.callNode(leader, createProduce(WRITTEN, 1)))
-        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  @ExpectedToFail("rejected-send-fails-repeated-commit: the partition sees an open transaction")
+  void batchAfterACommitThatItsPartitionMissedIsNotAbortableWithoutAQuorum() {
+    forgetInquiries();
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+
+    assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void batchOfAnOpenTransactionIsAbortableWithoutAQuorum() {
+    assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "max.message.bytes, 1024, MESSAGE_TOO_LARGE",
+    "cleanup.policy, compact, INVALID_RECORD"
+  })
+  void invalidBatchIsAbortableOnlyBeforeItsCommit(String name, String value, Errors expected) {
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(WRITTEN.topic(), Map.of(name, value), List.of()));
+
+    assertThat(client.callLeader(WRITTEN, createProduce(WRITTEN, 1, new byte[2_000])))
+        .isEqualTo(expected);
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+    assertThat(client.callLeader(WRITTEN, createProduce(WRITTEN, 1, new byte[2_000])))
+        .isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
   }
 
   /** The client has abandoned the copy, so it has not seen the error and still commits. */
@@ -281,9 +308,6 @@ class RegisteredTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "commit-beats-topic-deletion: the shard marks only the writes before the deletion",
-      withExceptions = AssertionError.class)
   void abortsAfterAWriteToATopicWhoseDeletionNoNodeHasApplied() {
     List<String> nodeHosts = scenario.cluster.nodes.stream().map(SimulatedNode::getHost).toList();
     SimulatedNode leader = scenario.cluster.findLeader(getGroupId(UNWRITTEN));
@@ -356,14 +380,25 @@ class RegisteredTransactionTest {
     return client.callLeader(partition, createProduce(partition, sequence));
   }
 
+  private Errors sendBatchWithoutQuorum() {
+    SimulatedNode leader = scenario.cluster.findLeader(getGroupId(WRITTEN));
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    scenario.runFor(ofSeconds(5));
+    return client.callNode(leader, createProduce(WRITTEN, 1));
+  }
+
   private ProduceRequestData createProduce(TopicPartition partition, int sequence) {
+    return createProduce(partition, sequence, Topics.createValue(0, 0, sequence));
+  }
+
+  private ProduceRequestData createProduce(TopicPartition partition, int sequence, byte[] value) {
     MemoryRecords records =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE,
             producer.producerId(),
             producer.producerEpoch(),
             sequence,
-            new SimpleRecord(Topics.createValue(0, 0, sequence)));
+            new SimpleRecord(value));
     return KafkaRequests.createProduce(TRANSACTIONAL_ID, partition, records);
   }
 

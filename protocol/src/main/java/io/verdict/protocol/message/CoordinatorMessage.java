@@ -8,7 +8,6 @@ import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.LostInterval;
 import io.verdict.protocol.transaction.TransactionId;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -411,22 +410,24 @@ public sealed interface CoordinatorMessage extends Message {
   record CommitRemainingPartitions(TransactionId transactionId)
       implements CoordinatorMessage, NodeOnly {}
 
-  /**
-   * Has a shard log which registered transactions wrote to a deleted partition. Cluster version 3.
-   *
-   * @param liveGroupIds in ascending order; every other group below {@code nextGroupId} is deleted
-   */
+  /** Has a shard refuse commits to partitions that are about to be deleted. Cluster version 3. */
   @Tag(105)
-  record MarkDeletions(long requestId, int shard, int nextGroupId, int[] liveGroupIds)
-      implements CoordinatorMessage, NodeOnly {
-    public boolean isDeleted(int groupId) {
-      return groupId < nextGroupId && Arrays.binarySearch(liveGroupIds, groupId) < 0;
-    }
-  }
+  record MarkDeletions(long requestId, int shard, int[] groupIds)
+      implements CoordinatorMessage, NodeOnly {}
 
-  /** Answers {@link MarkDeletions}. NONE covers every registration that preceded the request. */
+  /** Answers {@link MarkDeletions}. NONE means that the marks are committed. */
   @Tag(106)
   record DeletionsMarked(long requestId, ErrorCode error) implements CoordinatorMessage, NodeOnly {}
+
+  /** Asks the metadata leader about marked partitions that still exist. Other nodes ignore it. */
+  @Tag(107)
+  record FindAbandonedDeletions(long requestId, int shard, int[] groupIds)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** The queried partitions that will not be deleted without another {@link MarkDeletions}. */
+  @Tag(108)
+  record AbandonedDeletions(long requestId, int shard, int[] groupIds)
+      implements CoordinatorMessage, NodeOnly {}
 
   /**
    * The latest epoch of a transactional id.

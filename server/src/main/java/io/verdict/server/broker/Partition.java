@@ -169,6 +169,12 @@ public final class Partition {
     return describeTransactions(Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
   }
 
+  /** Returns whether this replica has a write of {@code id}, and knows of no outcome. */
+  public boolean isTransactionOpen(TransactionId id) {
+    PartitionTransaction transaction = state.findTransaction(id);
+    return transaction != null && transaction.isOpen();
+  }
+
   /** As {@link #listOpenTransactions}, followed by all further transactions of Kafka producers. */
   public List<OpenTransaction> listOldestAndKafkaTransactions(int oldestCount) {
     return describeTransactions(

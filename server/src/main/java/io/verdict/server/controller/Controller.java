@@ -18,6 +18,7 @@ import io.verdict.protocol.message.ControllerMessage.PartitionReports;
 import io.verdict.protocol.message.ControllerMessage.Poll;
 import io.verdict.protocol.message.ControllerMessage.ServiceReport;
 import io.verdict.protocol.message.ControllerMessage.Subscribe;
+import io.verdict.protocol.message.CoordinatorMessage.FindAbandonedDeletions;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.MetadataDelta;
@@ -87,7 +88,7 @@ public final class Controller {
             loop, state.getImage(), liveness, traffic, config, timing, this::onLivenessChange);
     publisher = new MetadataPublisher(loop, state.getImage(), leaderships, context.authorizer());
     resumeDelay = new ResumeDelay(loop, context.cluster().getTiming());
-    deletionBarrier = new DeletionBarrier(context, state.getImage());
+    deletionBarrier = new DeletionBarrier(context);
     leadershipListener = leaderships.createListener(loop);
     replica =
         host.openReplica(GroupIds.METADATA, initialVoters, MetadataStateMachine::new).ownReplica;
@@ -135,6 +136,13 @@ public final class Controller {
           NodeIdentity broker = connection.getPeer().node();
           if (leader != null && broker != null) {
             leader.onReplicaList(broker, list);
+          }
+        });
+    dispatcher.register(
+        FindAbandonedDeletions.class,
+        (connection, query) -> {
+          if (leader != null) {
+            leader.reportAbandonedDeletions(connection, query);
           }
         });
     dispatcher.register(GetLoggedMetadata.class, this::sendLoggedMetadata);
@@ -191,7 +199,6 @@ public final class Controller {
   private void runPeriodicTasks() {
     resumeDelay.runDueTasks();
     liveness.updateStatuses();
-    deletionBarrier.expireWaiters();
     if (leader != null) {
       leader.runPeriodicTasks();
     }

@@ -4,91 +4,93 @@ import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.DeletionsMarked;
 import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
-import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.server.runtime.LoopContext;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Set;
 
 /**
- * Delays the response to a topic's deletion until every shard has logged which Kafka transactions
- * lost records to it. A commit that follows the response is then refused, even by a leader whose
- * metadata lags. The deletion itself does not wait.
+ * Has every shard log a topic's partitions before the metadata log deletes them. A commit that
+ * follows any sign of the deletion is then refused, even by a leader whose metadata lags.
  *
- * <p>One round of requests is in flight, and covers all deletions that preceded its start.
+ * <p>A shard removes the marks of a topic that has no round, so a deletion may rely only on the
+ * topic's current one.
  */
 final class DeletionBarrier {
   private final LoopContext context;
-  private final ClusterMetadata metadata;
 
   /** Keyed by request id. */
-  private final RequestTable<Long, Long> requests;
+  private final RequestTable<Long, Round> requests;
 
-  private Map<UUID, Waiter> coveredWaiters = new LinkedHashMap<>();
-  private Map<UUID, Waiter> laterWaiters = new LinkedHashMap<>();
+  private final Map<String, Round> roundsByTopicName = new HashMap<>();
 
-  private record Waiter(long deadlineNanos, Runnable responder) {}
+  private static final class Round {
+    final TopicMetadata topic;
+    final Runnable onComplete;
+    int pendingShardCount;
 
-  /** The {@code metadata} must contain a deletion by the time that its response is added. */
-  DeletionBarrier(LoopContext context, ClusterMetadata metadata) {
+    Round(TopicMetadata topic, Runnable onComplete, int shardCount) {
+      this.topic = topic;
+      this.onComplete = onComplete;
+      pendingShardCount = shardCount;
+    }
+  }
+
+  DeletionBarrier(LoopContext context) {
     this.context = context;
-    this.metadata = metadata;
     requests = RequestTable.createForLeaders(context.loop(), context.cluster());
     context
         .dispatcher()
         .register(DeletionsMarked.class, (connection, response) -> handleResponse(response));
   }
 
-  /** Drops {@code responder} at {@code deadlineNanos}, when its client reports a timeout. */
-  void addResponse(UUID adminRequestId, long deadlineNanos, Runnable responder) {
-    if (metadata.getClusterVersion() < Versions.V3) {
-      responder.run();
-      return;
-    }
-    (coveredWaiters.containsKey(adminRequestId) ? coveredWaiters : laterWaiters)
-        .put(adminRequestId, new Waiter(deadlineNanos, responder));
-    startRoundIfIdle();
-  }
-
-  void expireWaiters() {
-    long nowNanos = context.loop().getMonotonicNanos();
-    coveredWaiters.values().removeIf(waiter -> waiter.deadlineNanos() <= nowNanos);
-    laterWaiters.values().removeIf(waiter -> waiter.deadlineNanos() <= nowNanos);
-    startRoundIfIdle();
-  }
-
-  private void startRoundIfIdle() {
-    if (!coveredWaiters.isEmpty()) {
-      return;
-    }
-    requests.removeRequests(requestId -> true);
-    if (laterWaiters.isEmpty()) {
-      return;
-    }
-    coveredWaiters = laterWaiters;
-    laterWaiters = new LinkedHashMap<>();
-    int[] liveGroupIds =
-        metadata.getPartitions().stream().mapToInt(PartitionMetadata::groupId).sorted().toArray();
+  /** Replaces the completed round of {@code topic}, if it has one. */
+  void startRound(TopicMetadata topic, Runnable onComplete) {
     int shardCount = Objects.requireNonNull(context.cluster().getDescription()).shardCount();
+    Round round = new Round(topic, onComplete, shardCount);
+    roundsByTopicName.put(topic.name(), round);
     for (int shard = 0; shard < shardCount; shard++) {
       long requestId = context.loop().getRandom().nextLong();
       requests.addRequest(
           requestId,
           GroupIds.getShardGroupId(shard),
-          new MarkDeletions(requestId, shard, metadata.getNextGroupId(), liveGroupIds),
-          requestId);
+          new MarkDeletions(requestId, shard, topic.groupIds()),
+          round);
+    }
+  }
+
+  boolean hasRound(String topicName) {
+    return roundsByTopicName.containsKey(topicName);
+  }
+
+  boolean hasIncompleteRound(String topicName) {
+    Round round = roundsByTopicName.get(topicName);
+    return round != null && round.pendingShardCount > 0;
+  }
+
+  /** Returns whether every shard has marked all current partitions of {@code topic}. */
+  boolean isMarked(TopicMetadata topic) {
+    Round round = roundsByTopicName.get(topic.name());
+    return round != null
+        && round.pendingShardCount == 0
+        && Arrays.equals(round.topic.groupIds(), topic.groupIds());
+  }
+
+  /** Abandons the rounds of all topics other than {@code topicNames}. */
+  void retainRounds(Set<String> topicNames) {
+    if (roundsByTopicName.keySet().retainAll(topicNames)) {
+      requests.removeRequests(round -> !topicNames.contains(round.topic.name()));
     }
   }
 
   private void handleResponse(DeletionsMarked response) {
-    if (requests.completeRequest(response.requestId(), response.error()) != null
-        && requests.getRequests().isEmpty()) {
-      coveredWaiters.values().forEach(waiter -> waiter.responder().run());
-      coveredWaiters.clear();
-      startRoundIfIdle();
+    RequestTable.Request<Round> request =
+        requests.completeRequest(response.requestId(), response.error());
+    if (request != null && --request.state.pendingShardCount == 0) {
+      request.state.onComplete.run();
     }
   }
 }

@@ -8,6 +8,8 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.AdminResponse;
 import io.verdict.protocol.message.ControllerMessage.PartitionReport;
+import io.verdict.protocol.message.CoordinatorMessage.AbandonedDeletions;
+import io.verdict.protocol.message.CoordinatorMessage.FindAbandonedDeletions;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -16,6 +18,8 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
 import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
@@ -23,10 +27,13 @@ import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +152,24 @@ final class MetadataLeader {
     }
   }
 
+  /** A deposed leader does not answer, since it lacks its successor's deletions. */
+  void reportAbandonedDeletions(Connection connection, FindAbandonedDeletions query) {
+    replica.confirmLeadership(
+        confirmed -> {
+          if (confirmed && !closed) {
+            int[] groupIds =
+                Arrays.stream(query.groupIds()).filter(this::isPartitionRetained).toArray();
+            connection.send(new AbandonedDeletions(query.requestId(), query.shard(), groupIds));
+          }
+        });
+  }
+
+  private boolean isPartitionRetained(int groupId) {
+    PartitionMetadata partition = state.getImage().getPartition(groupId);
+    TopicMetadata topic = partition == null ? null : state.getImage().getTopic(partition.topicId());
+    return topic != null && !deletionBarrier.hasRound(topic.name());
+  }
+
   void onReplicaList(NodeIdentity broker, ReplicaList list) {
     if (recovery != null) {
       recovery.recordReplicas(broker, list);
@@ -202,6 +227,7 @@ final class MetadataLeader {
 
   void close() {
     closed = true;
+    deletionBarrier.retainRounds(Set.of());
     queue
         .values()
         .forEach(queued -> queued.connection.send(createNotLeaderResponse(queued.request)));
@@ -246,14 +272,50 @@ final class MetadataLeader {
       changes.addAll(adopter.planChanges());
       appendChanges(changes.isEmpty() ? trafficBalancer.planChanges() : changes, null);
     }
-    while (!queue.isEmpty() && canAppend()) {
-      Iterator<QueuedRequest> iterator = queue.values().iterator();
+    performQueuedRequests();
+  }
+
+  private void performQueuedRequests() {
+    // A deletion that is in flight has left the queue, and still needs its round.
+    if (!closed && pendingIndex == 0) {
+      deletionBarrier.retainRounds(listQueuedDeletions());
+    }
+    Iterator<QueuedRequest> iterator = queue.values().iterator();
+    while (canAppend() && iterator.hasNext()) {
       QueuedRequest queued = iterator.next();
-      iterator.remove();
-      if (loop.getMonotonicNanos() <= queued.deadlineNanos) {
-        performRequest(queued);
+      if (loop.getMonotonicNanos() > queued.deadlineNanos
+          || (!awaitsDeletionBarrier(queued.request.operation()) && performRequest(queued))) {
+        iterator.remove();
       }
     }
+  }
+
+  private Set<String> listQueuedDeletions() {
+    Set<String> topicNames = new HashSet<>();
+    for (QueuedRequest queued : queue.values()) {
+      if (queued.request.operation() instanceof AdminOperation.DeleteTopic deletion) {
+        topicNames.add(deletion.name());
+      }
+    }
+    return topicNames;
+  }
+
+  /** A creation must not overtake the deletion of its name. Other requests need no shard. */
+  private boolean awaitsDeletionBarrier(AdminOperation operation) {
+    return operation instanceof AdminOperation.DeleteTopic deletion
+        ? deletionBarrier.hasIncompleteRound(deletion.name())
+        : operation instanceof AdminOperation.CreateTopic creation
+            && deletionBarrier.hasIncompleteRound(creation.name());
+  }
+
+  /** Returns the topic that the valid {@code request} deletes, if the shards must mark it first. */
+  private @Nullable TopicMetadata findUnmarkedTopic(AdminRequest request) {
+    TopicMetadata topic =
+        request.operation() instanceof AdminOperation.DeleteTopic deletion
+                && state.getImage().getClusterVersion() >= Versions.V3
+            ? state.getImage().getTopic(deletion.name())
+            : null;
+    return topic == null || deletionBarrier.isMarked(topic) ? null : topic;
   }
 
   private void continueRecovery(MetadataRecovery current) {
@@ -330,19 +392,21 @@ final class MetadataLeader {
     return List.of(new MetadataDelta.SetImpairments(current));
   }
 
-  private void performRequest(QueuedRequest queued) {
+  /** Returns false if {@code queued} must stay in the queue. */
+  private boolean performRequest(QueuedRequest queued) {
     AdminRequest request = queued.request;
     if (state.wasPerformed(request.requestId())) {
       sendResponse(queued, ErrorCode.NONE, "");
-      return;
+      return true;
     }
     List<Change> changes;
     try {
       changes = adminValidator.createChanges(request.operation());
     } catch (AdminValidator.Rejection rejection) {
       respondIfStillLeader(queued, rejection.error, rejection.detail);
-      return;
+      return true;
     }
+    TopicMetadata unmarkedTopic = findUnmarkedTopic(request);
     ErrorCode appendError = replica.getAppendError();
     if (conflicts.hasConflict(request.operation(), queued.order)) {
       respondIfStillLeader(
@@ -352,6 +416,9 @@ final class MetadataLeader {
     } else if (appendError != ErrorCode.NONE) {
       respondIfStillLeader(
           queued, appendError, "The metadata log refuses new entries: " + appendError);
+    } else if (unmarkedTopic != null) {
+      deletionBarrier.startRound(unmarkedTopic, this::scheduleProposal);
+      return false;
     } else {
       LOG.info(
           "Performing {} for {}",
@@ -359,6 +426,7 @@ final class MetadataLeader {
           queued.connection.getPeer().principal());
       appendChanges(changes, queued);
     }
+    return true;
   }
 
   private void appendChanges(List<Change> changes, @Nullable QueuedRequest queued) {
@@ -392,16 +460,8 @@ final class MetadataLeader {
   }
 
   private void sendResponse(QueuedRequest queued, ErrorCode error, String detail) {
-    AdminRequest request = queued.request;
-    var response =
-        new AdminResponse(request.requestId(), error, detail, state.getImage().getVersion());
-    if (error == ErrorCode.NONE
-        && request.operation() instanceof AdminOperation.DeleteTopic
-        && !request.validateOnly()) {
-      deletionBarrier.addResponse(
-          request.requestId(), queued.deadlineNanos, () -> queued.connection.send(response));
-    } else {
-      queued.connection.send(response);
-    }
+    queued.connection.send(
+        new AdminResponse(
+            queued.request.requestId(), error, detail, state.getImage().getVersion()));
   }
 }

@@ -7,6 +7,7 @@ import io.verdict.protocol.cluster.ClusterView;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.AuditMessage.ReadDecisions;
+import io.verdict.protocol.message.CoordinatorMessage.AbandonedDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CheckProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
@@ -228,9 +229,13 @@ public final class Coordinator {
           routeToLeader(
               true,
               message.shard(),
-              leader -> leader.transactions().markDeletions(message, responder),
+              leader -> leader.deletions().markPartitions(message.groupIds(), responder),
               responder);
         });
+    dispatcher.register(
+        AbandonedDeletions.class,
+        (connection, message) ->
+            runIfLeader(message.shard(), leader -> leader.deletions().handleResponse(message)));
     dispatcher.register(InquireOutcome.class, this::handleInquiry);
   }
 

@@ -14,6 +14,7 @@ record ShardLeader(
     ProducerDirectory directory,
     CurrentTransactionFinder currentTransactions,
     LossAcknowledger losses,
+    DeletionMarker deletions,
     DecisionReader decisions) {
 
   static ShardLeader startTerm(
@@ -53,6 +54,7 @@ record ShardLeader(
         new ProducerDirectory(state, store, log, transactions, config.maxPendingRequests()),
         new CurrentTransactionFinder(state, store, log, transactions, config.maxPendingRequests()),
         new LossAcknowledger(state, log, config.maxPendingRequests()),
+        new DeletionMarker(state, log, context, config.maxPendingRequests()),
         new DecisionReader(state, store, log));
   }
 
@@ -66,5 +68,6 @@ record ShardLeader(
     transactions.onTick();
     propagator.advancePropagation();
     evictor.onTick();
+    deletions.onTick();
   }
 }

@@ -36,6 +36,7 @@ final class ShardState {
   private final Timeline timeline;
   private final WithheldOutcomes withheldOutcomes;
   private final TransactionRegistry registry;
+  private final DeletionMarks deletionMarks;
   private final KeyRateMeter keyRate;
   private final long[] importedNumbers;
   private final long[] logTimesMillis;
@@ -69,7 +70,10 @@ final class ShardState {
 
   /** A snapshot of a log that holds records of cluster version 3. */
   record ImageV3(
-      ImageV2 base, TransactionRegistry.Image registry, WithheldOutcomes.Image withheldOutcomes) {}
+      ImageV2 base,
+      TransactionRegistry.Image registry,
+      WithheldOutcomes.Image withheldOutcomes,
+      int[] deletionMarks) {}
 
   /** Restores {@code snapshot}, which is empty for the initial state. */
   ShardState(int shard, int shardCount, ShardStore store, byte[] snapshot) {
@@ -82,7 +86,9 @@ final class ShardState {
             : new ImageV3(
                 decodeSnapshot(snapshot),
                 TransactionRegistry.Image.EMPTY,
-                WithheldOutcomes.Image.EMPTY);
+                WithheldOutcomes.Image.EMPTY,
+                new int[0]);
+    deletionMarks = new DeletionMarks(imageV3.deletionMarks());
     withheldOutcomes = new WithheldOutcomes(imageV3.withheldOutcomes());
     registry = new TransactionRegistry(imageV3.registry());
     ImageV2 decoded = imageV3.base();
@@ -143,9 +149,13 @@ final class ShardState {
             outbox.createImage(),
             epochs);
     ImageV2 imageV2 = new ImageV2(image, timeline.createImage());
-    if (!registry.isEmpty() || !withheldOutcomes.isEmpty()) {
+    if (!registry.isEmpty() || !withheldOutcomes.isEmpty() || !deletionMarks.isEmpty()) {
       return CODEC_V3.encode(
-          new ImageV3(imageV2, registry.createImage(), withheldOutcomes.createImage()));
+          new ImageV3(
+              imageV2,
+              registry.createImage(),
+              withheldOutcomes.createImage(),
+              deletionMarks.createImage()));
     }
     return timeline.isEmpty() ? CODEC.encode(image) : CODEC_V2.encode(imageV2);
   }
@@ -192,6 +202,10 @@ final class ShardState {
       }
     } else if (record instanceof StateRecord.MarkIncomplete mark) {
       registry.markIncomplete(mark.transactionId());
+    } else if (record instanceof StateRecord.MarkPartitions mark) {
+      deletionMarks.addMarks(mark.groupIds());
+    } else if (record instanceof StateRecord.UnmarkPartitions unmark) {
+      deletionMarks.removeMarks(unmark.groupIds());
     } else if (record instanceof StateRecord.RegisterTransaction register) {
       if (isUndecided(register.registration().transactionId())) {
         registry.addRegistration(register.registration());
@@ -337,6 +351,10 @@ final class ShardState {
 
   TransactionRegistry getRegistry() {
     return registry;
+  }
+
+  DeletionMarks getDeletionMarks() {
+    return deletionMarks;
   }
 
   EpochOutbox getOutbox() {

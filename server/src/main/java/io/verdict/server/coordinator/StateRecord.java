@@ -123,4 +123,12 @@ public sealed interface StateRecord {
   /** Notes that a partition of a registered transaction was deleted, without deciding it. */
   @Tag(52)
   record MarkIncomplete(TransactionId transactionId) implements StateRecord {}
+
+  /** Precedes the deletion of these partitions, from cluster version 3. */
+  @Tag(53)
+  record MarkPartitions(int[] groupIds) implements StateRecord {}
+
+  /** Reverts {@link MarkPartitions} for a deletion that did not take effect. */
+  @Tag(54)
+  record UnmarkPartitions(int[] groupIds) implements StateRecord {}
 }

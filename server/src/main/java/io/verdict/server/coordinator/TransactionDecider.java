@@ -214,17 +214,22 @@ final class TransactionDecider {
 
   /** A Kafka producer names no participants, but they are registered or have inquired. */
   private boolean hasDeletedParticipant(PendingDecision pending) {
-    if (state.getRegistry().hasDeletedPartition(pending.request.id(), metadata)) {
+    if (state.getRegistry().hasDeletedPartition(pending.request.id(), this::isPartitionDeleted)) {
       return true;
     }
     for (int groupId : pending.participantGroupIds) {
-      if (metadata.isPartitionDeleted(groupId)) {
+      if (isPartitionDeleted(groupId)) {
         return true;
       }
     }
     return pending.participantGroupIds.length == 0
         && inquiries.getInquirers(pending.request.id()).stream()
-            .anyMatch(partition -> metadata.isPartitionDeleted(partition.groupId()));
+            .anyMatch(partition -> isPartitionDeleted(partition.groupId()));
+  }
+
+  /** A mark counts as a deletion, which a client may have seen before this node. */
+  boolean isPartitionDeleted(int groupId) {
+    return state.getDeletionMarks().isMarked(groupId) || metadata.isPartitionDeleted(groupId);
   }
 
   private void appendAbort(

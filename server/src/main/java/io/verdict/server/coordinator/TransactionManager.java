@@ -1,7 +1,6 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.message.CoordinatorMessage.MarkDeletions;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Versions;
@@ -11,7 +10,6 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.security.Authorizer;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -173,7 +171,7 @@ final class TransactionManager {
   private boolean concernsDeletedPartition(TransactionRequest request) {
     if (request instanceof TransactionRequest.Commit commit) {
       return commit.awaitsInquiry()
-          && state.getRegistry().hasDeletedPartition(request.id(), metadata);
+          && state.getRegistry().hasDeletedPartition(request.id(), decider::isPartitionDeleted);
     }
     return request instanceof TransactionRequest.Abort abort
         && abort.reason() == AbortReason.WRITE_FAILED
@@ -191,29 +189,6 @@ final class TransactionManager {
     } else if (request.requester() instanceof Requester.Client) {
       reportAbsence(request, ErrorCode.UNKNOWN_TOPIC, confirmed);
     }
-  }
-
-  /** Works on a full disk too, like an abort, since a deletion may be what frees it. */
-  void markDeletions(MarkDeletions request, Consumer<ErrorCode> callback) {
-    ErrorCode error =
-        log.getWaitingTaskCount() < maxPendingRequests
-            ? log.getResolutionError()
-            : ErrorCode.OVERLOADED;
-    if (error != ErrorCode.NONE) {
-      callback.accept(error);
-      return;
-    }
-    log.confirmLeadership(
-        () -> {
-          TransactionRegistry registry = state.getRegistry();
-          for (TransactionRegistration registration : registry.getAllRegistrations()) {
-            if (!registry.isIncomplete(registration.transactionId())
-                && Arrays.stream(registration.groupIds()).anyMatch(request::isDeleted)) {
-              log.appendRecord(new StateRecord.MarkIncomplete(registration.transactionId()));
-            }
-          }
-          log.runAfterCommit(() -> callback.accept(ErrorCode.NONE));
-        });
   }
 
   private void appendRegistration(

@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
-import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -111,12 +111,11 @@ final class TransactionRegistry {
     return !incompleteIds.isEmpty() && incompleteIds.contains(id);
   }
 
-  /** Returns whether the log or {@code metadata} shows that a registered partition was deleted. */
-  boolean hasDeletedPartition(TransactionId id, ClusterMetadata metadata) {
+  /** Returns whether the log or {@code isDeleted} shows that a registered partition was deleted. */
+  boolean hasDeletedPartition(TransactionId id, IntPredicate isDeleted) {
     TransactionRegistration registration = findRegistration(id);
     return registration != null
-        && (isIncomplete(id)
-            || Arrays.stream(registration.groupIds()).anyMatch(metadata::isPartitionDeleted));
+        && (isIncomplete(id) || Arrays.stream(registration.groupIds()).anyMatch(isDeleted));
   }
 
   void markIncomplete(TransactionId id) {

@@ -27,6 +27,7 @@ import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
 import io.verdict.server.kafka.metadata.KafkajsRetryGuard.Admission;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.RetriableException;
@@ -55,6 +56,10 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   private static final Result COMMITTED_WITHOUT_BATCH =
       new Result(
           Errors.INVALID_PRODUCER_ID_MAPPING, "The transaction has committed without this batch");
+
+  /** The refusals that can precede a registration, and after which the Java client aborts. */
+  private static final Set<Errors> ABORTABLE_ERRORS =
+      Set.of(Errors.TRANSACTION_ABORTABLE, Errors.MESSAGE_TOO_LARGE, Errors.INVALID_RECORD);
 
   private final KafkaLoop loop;
   private final KafkajsRetryGuard retryGuard;
@@ -139,7 +144,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
               rules,
               id,
               mayFollowRejectedSend(request, batch)
-                  ? result -> protectRepeatedCommit(request, data, id, result, callback)
+                  ? result -> protectRepeatedCommit(request, data, groupId, id, result, callback)
                   : callback);
         }
       }
@@ -243,11 +248,26 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
   private void protectRepeatedCommit(
       KafkaRequest request,
       ProduceRequestData data,
+      int groupId,
       TransactionId id,
       Result result,
       Consumer<Result> callback) {
-    if (result.error() != Errors.TRANSACTION_ABORTABLE || !loop.shards.hasQuorum(id.shard())) {
+    if (!ABORTABLE_ERRORS.contains(result.error())) {
       callback.accept(result);
+      return;
+    }
+    if (!loop.shards.hasQuorum(id.shard())) {
+      // An open transaction must be refused at once. Any other waits for its outcome.
+      loop.callGroupLoop(
+          groupId,
+          (owner, reply) -> {
+            Partition partition = owner.getPartition(groupId);
+            reply.accept(
+                partition != null && partition.isTransactionOpen(id)
+                    ? result
+                    : STATE_LOG_UNAVAILABLE);
+          },
+          callback);
       return;
     }
     CoordinatorRequests.checkOwner(
