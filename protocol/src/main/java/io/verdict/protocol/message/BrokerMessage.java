@@ -99,6 +99,27 @@ public sealed interface BrokerMessage extends Message {
   record WriteLocation(int groupId, long writeSequence, ErrorCode error, long baseOffset)
       implements BrokerMessage {}
 
+  /**
+   * Asks the leader of a partition of the offsets topic for its consumer groups, ordered by name.
+   * Needs wire version 3.
+   *
+   * @param includesGroups if false, the response only confirms the leadership
+   * @param previousName the last name of the previous page
+   */
+  @Tag(60)
+  record ListConsumerGroups(
+      long requestId, int groupId, boolean includesGroups, @Nullable String previousName)
+      implements BrokerMessage, NodeOnly {}
+
+  /** Answers {@link ListConsumerGroups}. The error is NONE or NOT_LEADER. */
+  @Tag(61)
+  record ConsumerGroupPage(
+      long requestId, ErrorCode error, List<ConsumerGroupSummary> groups, boolean hasMoreGroups)
+      implements BrokerMessage, NodeOnly {}
+
+  /** The fields of a group in Kafka's ListGroups response. */
+  record ConsumerGroupSummary(String name, String protocolType, String state, String type) {}
+
   /** The offset of the next record to consume, and the previous record's leader epoch or -1. */
   record ConsumerOffset(
       String topic, int partition, long offset, int leaderEpoch, String metadata) {}

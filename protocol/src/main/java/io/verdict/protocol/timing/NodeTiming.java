@@ -56,6 +56,16 @@ public record NodeTiming(Timing timing) {
     return 4 * getCloseWaitNanos();
   }
 
+  /** Returns how long a broker waits for a coordinator's list of groups, through a failover. */
+  public long getGroupQueryTimeoutNanos() {
+    return 4 * timing.getDurableResponseNanos();
+  }
+
+  /** Returns how long a Kafka client is assumed to need for asking all brokers for their groups. */
+  public long getMaxGroupListingNanos() {
+    return 5 * getGroupQueryTimeoutNanos();
+  }
+
   /** Returns how long a broker waits for the controllers before it has a Kafka client retry. */
   public long getDelegatedRequestTimeoutNanos() {
     return 10 * timing.getDurableResponseNanos();

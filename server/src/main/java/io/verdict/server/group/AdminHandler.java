@@ -1,14 +1,9 @@
 package io.verdict.server.group;
 
-import io.verdict.protocol.metadata.OffsetsTopic;
-import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.security.Operation;
-import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
 import io.verdict.server.kafka.connection.KafkaRequest;
-import io.verdict.server.runtime.LoopContext;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,13 +17,11 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import org.apache.kafka.timeline.SnapshotRegistry;
 
-/** Serves one request that lists, describes or deletes groups. */
+/** Serves one request that describes or deletes groups. */
 final class AdminHandler {
   private static final int FIRST_DESCRIBE_VERSION_WITH_MESSAGE = 6;
   private static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
@@ -43,58 +36,6 @@ final class AdminHandler {
     this.request = request;
     this.client = ClientContext.fromRequest(request);
     this.validator = new RequestValidator(loop.getContext(), client.principalName());
-  }
-
-  /** Lists the groups that this node coordinates; clients ask every broker. */
-  void listGroups(ListGroupsRequestData data) {
-    TopicMetadata topic = loop.getMetadata().getTopic(OffsetsTopic.NAME);
-    LoopContext context = loop.getContext();
-    int[] groupIds =
-        Arrays.stream(topic == null ? new int[0] : topic.groupIds())
-            .filter(
-                groupId -> context.cluster().getLeaderId(groupId) == context.identity().nodeId())
-            .toArray();
-    ResponseCollector<ListGroupsResponseData> collector =
-        new ResponseCollector<>(groupIds.length, this::sendGroupList);
-    for (int groupId : groupIds) {
-      // This is the error that clients retry on the same broker.
-      Reply<ListGroupsResponseData> reply =
-          collector.addPart(
-              error ->
-                  new ListGroupsResponseData()
-                      .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
-      loop.queryPartition(
-          groupId,
-          new ListGroupsResponseData(),
-          reply,
-          (coordinator, result) ->
-              coordinator.executeRead(
-                  groups ->
-                      new ListGroupsResponseData()
-                          .setGroups(
-                              groups.listGroups(data.statesFilter(), data.typesFilter(), LATEST)),
-                  result));
-    }
-  }
-
-  private void sendGroupList(List<ListGroupsResponseData> parts) {
-    boolean mayListAll =
-        validator.isAllowed(Operation.DESCRIBE, ResourceType.CLUSTER, ResourceType.CLUSTER_NAME);
-    ListGroupsResponseData response = new ListGroupsResponseData();
-    for (ListGroupsResponseData part : parts) {
-      if (part.errorCode() != Errors.NONE.code()) {
-        request.sendResponse(part);
-        return;
-      }
-      part.groups().stream()
-          .filter(
-              group ->
-                  mayListAll
-                      || validator.isAllowed(
-                          Operation.DESCRIBE, ResourceType.GROUP, group.groupId()))
-          .forEach(response.groups()::add);
-    }
-    request.sendResponse(response);
   }
 
   void describeClassicGroups(DescribeGroupsRequestData data) {

@@ -63,7 +63,7 @@ final class GroupApis {
       case TXN_OFFSET_COMMIT ->
           new TransactionalOffsetHandler(loop)
               .commitOffsets(request, (TxnOffsetCommitRequestData) data);
-      case LIST_GROUPS -> new AdminHandler(loop, request).listGroups((ListGroupsRequestData) data);
+      case LIST_GROUPS -> loop.getLister().listGroups(request, (ListGroupsRequestData) data);
       case DESCRIBE_GROUPS ->
           new AdminHandler(loop, request).describeClassicGroups((DescribeGroupsRequestData) data);
       case CONSUMER_GROUP_DESCRIBE ->

@@ -38,6 +38,7 @@ final class GroupLoop {
   private final GroupNode node;
   private final KafkaLoop kafka;
   private final Map<Integer, PartitionCoordinator> coordinators = new TreeMap<>();
+  private final GroupLister lister;
   private long earliestLoadNanos = Long.MIN_VALUE;
   private boolean isLoadScheduled;
 
@@ -47,6 +48,7 @@ final class GroupLoop {
     LoopContext context = kafka.getContext();
     OffsetsTopicCreator creator = new OffsetsTopicCreator(context.cluster());
     kafka.setGroupCoordinatorLocator(creator::findCoordinator);
+    lister = new GroupLister(context, new GroupDirectory(this, context));
     GroupApis.registerHandlers(kafka, this);
     context
         .dispatcher()
@@ -99,6 +101,10 @@ final class GroupLoop {
     return kafka.getContext();
   }
 
+  GroupLister getLister() {
+    return lister;
+  }
+
   ShardClient getShards() {
     return kafka.shards;
   }
@@ -134,7 +140,10 @@ final class GroupLoop {
     }
   }
 
-  /** As {@link #callCoordinator}, but a partition without records yields {@code emptyResult}. */
+  /**
+   * As {@link #callCoordinator}, but confirms the leadership first. A partition without records
+   * yields {@code emptyResult}.
+   */
   <T> void queryPartition(
       int groupId,
       T emptyResult,
@@ -145,14 +154,22 @@ final class GroupLoop {
         reply,
         (owner, ownerReply) -> {
           Partition partition = owner.kafka.getPartition(groupId);
-          if (partition != null
-              && partition.isLeader()
-              && !partition.getReplica().isCutOff()
-              && partition.getLogEndOffset() == 0) {
-            ownerReply.sendResult(emptyResult);
-          } else {
-            owner.runOperation(groupId, ownerReply, operation);
+          if (partition == null || !partition.isLeader()) {
+            ownerReply.sendError(Errors.NOT_COORDINATOR);
+            return;
           }
+          partition
+              .getReplica()
+              .confirmLeadership(
+                  isLeader -> {
+                    if (!isLeader) {
+                      ownerReply.sendError(Errors.NOT_COORDINATOR);
+                    } else if (partition.getLogEndOffset() == 0) {
+                      ownerReply.sendResult(emptyResult);
+                    } else {
+                      owner.runOperation(groupId, ownerReply, operation);
+                    }
+                  });
         });
   }
 

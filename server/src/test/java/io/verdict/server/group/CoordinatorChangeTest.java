@@ -25,7 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator changes between two requests of one operation. */
 class CoordinatorChangeTest {
@@ -64,9 +63,6 @@ class CoordinatorChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "list-groups-omits-moving-partitions: each broker answers at another time",
-      withExceptions = AssertionError.class)
   void listsAGroupWhoseCoordinatorChangesDuringTheListing() {
     fixture.commitOffset(1);
     int previousId = fixture.findCoordinator();

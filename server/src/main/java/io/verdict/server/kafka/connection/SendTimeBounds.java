@@ -76,6 +76,10 @@ public final class SendTimeBounds {
     return createOrder(clock, mayBeDelayed ? provenBound : latestBound);
   }
 
+  public long getAcceptNanos() {
+    return acceptNanos;
+  }
+
   /** Returns when the running request was received, which is an upper bound of its send time. */
   public long getArrivalNanos() {
     return arrivalNanos;
