@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
   private static final Duration RETRY_BACKOFF = Duration.ofMillis(10);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final Consumer<K, V> consumer;
   private final Consumer<?, ?> rangeStore;
@@ -72,6 +73,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
 
   private @Nullable RecordDeserializationException deserializationFailure;
   private @Nullable Error pollError;
+  private long nextIdleCheckNanos = System.nanoTime();
 
   /** The part of {@link #records} to handle, or null until that is known. */
   private @Nullable Map<TopicPartition, List<ConsumerRecord<K, V>>> admitted;
@@ -173,6 +175,7 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
     if (records.isEmpty()) {
       records = pollRecords(timeout);
       if (records.isEmpty()) {
+        checkIdlePartitions();
         return 0;
       }
     }
@@ -226,6 +229,19 @@ public final class AtMostOnceConsumer<K, V> implements AutoCloseable {
   @Override
   public void close() {
     closeResources(List.of(consumer, rangeStore, producer, resolver));
+  }
+
+  private void checkIdlePartitions() {
+    if (System.nanoTime() - nextIdleCheckNanos < 0) {
+      return;
+    }
+    try {
+      completedRanges.rewindRecreatedPartitions();
+    } catch (KafkaException failure) {
+      // No record depends on the answer, so an outage is no error for an idle consumer.
+      LoggerFactory.getLogger(AtMostOnceConsumer.class).debug("Cannot compare topic ids", failure);
+    }
+    nextIdleCheckNanos = System.nanoTime() + IDLE_CHECK_INTERVAL.toNanos();
   }
 
   /** A record that cannot be deserialized is returned alone, without its key and value. */

@@ -90,9 +90,7 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         continue;
       }
       if (!topicId.equals(earlierId)) {
-        ranges.remove(partition);
-        ownRanges.remove(partition);
-        rewindPartition(partition);
+        resetPartition(partition);
         continue;
       }
       if (unloaded.contains(partition)) {
@@ -122,6 +120,17 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
       admitted.put(partition, records);
     }
     return admitted;
+  }
+
+  /** A new partition that ends at its predecessor's position returns no record to admit. */
+  void rewindRecreatedPartitions() {
+    findTopicIds(topicIds.keySet())
+        .forEach(
+            (partition, topicId) -> {
+              if (!topicId.equals(topicIds.put(partition, topicId))) {
+                resetPartition(partition);
+              }
+            });
   }
 
   /** Returns the range that contains an admitted {@code record}, or null. */
@@ -189,6 +198,12 @@ final class CompletedRanges<K, V> implements ConsumerRebalanceListener {
         && CompletedRange.decodeRange(clusterId, stored)
             .filter(range -> range.matchesTopic(topicId) && range.endOffset() >= endOffset)
             .isPresent();
+  }
+
+  private void resetPartition(TopicPartition partition) {
+    ranges.remove(partition);
+    ownRanges.remove(partition);
+    rewindPartition(partition);
   }
 
   private void rewindPartition(TopicPartition partition) {

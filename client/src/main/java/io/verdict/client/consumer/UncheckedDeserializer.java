@@ -5,7 +5,6 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
-import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
@@ -19,7 +18,8 @@ record UncheckedDeserializer<T>(Deserializer<T> delegate)
     implements Deserializer<T>, ClusterResourceListener {
   @SuppressWarnings("unchecked") // As in Kafka, the caller vouches for the class's type argument.
   static <T> Deserializer<T> createDeserializer(Map<String, Object> properties, boolean isKey) {
-    AbstractConfig config = new AbstractConfig(ConsumerConfig.configDef(), properties, false);
+    // The library relocates AbstractConfig and ConfigDef, so neither type may appear here.
+    ConsumerConfig config = new ConsumerConfig(properties);
     Deserializer<T> delegate =
         config.getConfiguredInstance(
             isKey ? "key.deserializer" : "value.deserializer", Deserializer.class);

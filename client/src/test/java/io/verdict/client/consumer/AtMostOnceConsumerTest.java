@@ -231,6 +231,20 @@ class AtMostOnceConsumerTest {
   }
 
   @Test
+  void rewindsARecreatedTopicThatEndsAtTheFormerPosition() {
+    AtMostOnceConsumer<String, String> consumer = openConsumer(0, "a");
+    finishPoll(consumer);
+    topicId = Optional.of(new UUID(0, 2));
+
+    assertThat(consumer.processRecords(Duration.ZERO)).isZero();
+
+    assertThat(source.position(PARTITION)).isZero();
+    addRecords(0, "b");
+    finishPoll(consumer);
+    assertThat(calls).containsExactly("process a", "process b");
+  }
+
+  @Test
   void keepsTheRangeOfASuccessorWhenAPausedConsumerResumes() {
     afterCall =
         () -> {

@@ -30,6 +30,10 @@ public final class PartitionCleaner {
   private final Queue<PendingEntry> pendingEntries = new ArrayDeque<>(0);
   private boolean isPassQueued;
   private boolean isPassRunning;
+
+  /** The running pass is between two chunks, as if interrupted, so retention may free space. */
+  private boolean isPassWaiting;
+
   private boolean hasOversizedBatch;
 
   private record PendingEntry(long index, long timeMillis, Consumer<ErrorCode> callback) {}
@@ -57,12 +61,14 @@ public final class PartitionCleaner {
   }
 
   void appendChunk(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
+    isPassWaiting = false;
     if (!leader.isActive() || !replica.hasQuorum()) {
       callback.accept(ErrorCode.NOT_LEADER);
     } else if (replica.getAppendError() == ErrorCode.NONE) {
       appendEntry(entryFactory, callback);
     } else {
       // The pass waits, because a new one would append the earlier chunks again.
+      isPassWaiting = true;
       context
           .loop()
           .schedule(
@@ -122,7 +128,7 @@ public final class PartitionCleaner {
         .readHeads(
             segments,
             heads -> {
-              if (heads != null && isCurrent(config) && !isPassRunning) {
+              if (heads != null && isCurrent(config) && (!isPassRunning || isPassWaiting)) {
                 planMaintenance(config, segments, heads);
               }
             });

@@ -11,6 +11,7 @@ import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.Timing;
+import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.simulator.Simulator;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -132,6 +133,11 @@ final class BrokerFixture {
     nodes.forEach(BrokerProcess::startProcess);
     nodes.forEach(this::registerNode);
     changeLeader(leaderId);
+  }
+
+  void restartWithProductionStorage() {
+    nodes.forEach(node -> node.storageConfig = StorageConfig.createForHeap(384 << 20));
+    restartAllNodes();
   }
 
   /** Moves the replica of node 0 to node 3, which then leads. */

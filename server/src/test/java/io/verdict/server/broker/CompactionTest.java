@@ -213,6 +213,52 @@ class CompactionTest {
   }
 
   @Test
+  void appliesRetentionWhileAPassWaitsForDiskSpace() {
+    fillDisksDuringPass();
+
+    topic.configureTopic("retention.ms", "1000");
+    topic.runCompaction();
+
+    assertThat(cluster.getLeader().getLogStartOffset()).isEqualTo(100);
+    cluster.nodes.forEach(node -> node.disk.clearFaults());
+    topic.appendRecords("a=1", "a=2");
+    topic.configureTopic("retention.ms", "-1");
+    topic.runCompaction();
+    assertThat(topic.readRecords()).containsExactly(Map.entry(101L, "a=2"));
+  }
+
+  @Test
+  void resumesAPassWhenDiskSpaceReturns() {
+    fillDisksDuringPass();
+    long firstChunkIndex = topic.getCompactedLog().getChunk(0).index();
+
+    cluster.nodes.forEach(node -> node.disk.clearFaults());
+    topic.runCompaction();
+
+    assertThat(topic.getCompactedLog().getEndOffset()).isEqualTo(100);
+    assertThat(topic.getCompactedLog().getChunk(0).index()).isEqualTo(firstChunkIndex);
+    assertThat(topic.readRecords()).hasSize(100);
+  }
+
+  private void fillDisksDuringPass() {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("cleanup.policy", "compact,delete");
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    for (int key = 0; key < 100; key++) {
+      topic.appendRecords(key + "=" + "x".repeat(200_000));
+    }
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "0");
+    cluster.runUntil(() -> topic.getCompactedLog().hasChunks());
+    cluster.nodes.forEach(node -> node.disk.limitUsableBytes(64 << 20));
+    // The pass must outlast the next measurement of free space.
+    cluster.nodes.forEach(node -> node.disk.stallFor(Duration.ofMillis(900)));
+    topic.runCompaction();
+    assertThat(cluster.getLeader().getReplica().getAppendError()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(topic.getCompactedLog().getEndOffset()).isLessThan(100);
+  }
+
+  @Test
   void waitsForTheMinimumDirtyRatio() {
     topic.configureTopic("min.cleanable.dirty.ratio", "0.5");
     topic.appendRecords("a=" + PADDING.repeat(5));

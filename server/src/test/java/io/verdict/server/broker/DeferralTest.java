@@ -14,7 +14,6 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionId;
-import io.verdict.server.wal.StorageConfig;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -456,7 +455,7 @@ class DeferralTest {
 
   /** Commits 60 deferred batches of 1 MB, whose copies start at offset 61. */
   private void commitDeferredTransactionsOnFullDisks(IntToLongFunction usableBytesByNodeId) {
-    restartWithProductionStorage();
+    fixture.restartWithProductionStorage();
     List<ScriptedProducer> importers =
         LongStream.range(10, 14).mapToObj(this::createProducer).toList();
     List<Write> writes = new ArrayList<>();
@@ -478,7 +477,7 @@ class DeferralTest {
 
   @Test
   void costOfLocatingIsLinearInTheBatchCount() {
-    restartWithProductionStorage();
+    fixture.restartWithProductionStorage();
     int batchCount = 40_000;
     TransactionId id = new TransactionId(7, 1, 0, 0);
     long startCpuNanos = getCpuNanos();
@@ -616,11 +615,6 @@ class DeferralTest {
     fixture.runForMillis(1);
 
     assertThat(partition.hasResolvedInheritedTransactions()).isFalse();
-  }
-
-  private void restartWithProductionStorage() {
-    fixture.nodes.forEach(node -> node.storageConfig = StorageConfig.createForHeap(384 << 20));
-    fixture.restartAllNodes();
   }
 
   private static long getCpuNanos() {
