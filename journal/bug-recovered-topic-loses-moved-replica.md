@@ -4,5 +4,4 @@
 - **Showed:** a topic was created in the lost interval and moved to a broker that no survivor knew. `__recovered-1` was placed by an outdated replica and got no leader, and the returning broker deleted its replica.
 - **Cause:** only partitions that the surviving metadata knew stayed unlocated without a majority of their voters.
 - **Fix:** every partition that a recovery places does.
-- **Limit:** a topic that is deleted while a partition is unlocated returns as `__recovered-N`. Let a further `recover` continue it, and delete it then.
 - **Test:** `MetadataRecoveryTest.keepsUnknownBrokersReplicaOfALostTopicDespiteAnOutdatedSurvivor`.

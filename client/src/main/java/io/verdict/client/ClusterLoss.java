@@ -35,11 +35,7 @@ public record ClusterLoss(SortedMap<Integer, ShardLoss> lossesByShard) {
     return lossesByShard.values().stream()
         .filter(ShardLoss::needsAcknowledgement)
         .map(ShardLoss::interval)
-        .reduce(
-            (first, second) ->
-                new LostInterval(
-                    Math.min(first.startMillis(), second.startMillis()),
-                    Math.max(first.endMillis(), second.endMillis())))
+        .reduce(LostInterval::spanInterval)
         .orElse(null);
   }
 }

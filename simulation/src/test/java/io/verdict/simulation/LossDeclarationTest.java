@@ -1,5 +1,6 @@
 package io.verdict.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Aborted;
@@ -9,6 +10,7 @@ import io.verdict.client.Unknown;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.LostInterval;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -128,6 +130,43 @@ class LossDeclarationTest {
 
     clients.acknowledgeLoss(clients.getLoss());
     assertThat(clients.commitKey(producer, "order", null)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void keyClosedBetweenTwoLossesAbortsNoUndatedCallBeforeTheAcknowledgement() throws IOException {
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    clients.acknowledgeLoss(clients.getLoss());
+    clients.waitFor(clients.admin.resolveKeyAsync("cancelled"));
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    clients.waitFor(clients.admin.resolveKeyAsync("order", clients.getNow()));
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    restartFromSnapshots();
+    var producer = clients.openProducer(null);
+
+    assertThat(clients.commitKey(producer, "cancelled", null)).isInstanceOf(Aborted.class);
+    assertThat(clients.commitKey(producer, "order", null)).isInstanceOf(Unknown.class);
+    clients.assertError(clients.admin.resolveKeyAsync("order"), ErrorCode.OUTCOME_LOST);
+
+    clients.acknowledgeLoss(clients.getLoss());
+    assertThat(clients.commitKey(producer, "order", null)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void reportedIntervalCoversEveryUnacknowledgedLoss() throws IOException {
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    LostInterval first = getUnacknowledgedInterval();
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+
+    assertThat(getUnacknowledgedInterval().startMillis()).isEqualTo(first.startMillis());
+    assertThat(getUnacknowledgedInterval().endMillis()).isGreaterThan(first.endMillis());
+
+    clients.acknowledgeLoss(clients.getLoss());
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    assertThat(getUnacknowledgedInterval().startMillis()).isGreaterThan(first.endMillis());
+  }
+
+  private LostInterval getUnacknowledgedInterval() {
+    return requireNonNull(clients.getLoss().getUnacknowledgedInterval());
   }
 
   @Test

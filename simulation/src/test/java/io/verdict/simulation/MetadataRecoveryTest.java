@@ -447,6 +447,22 @@ class MetadataRecoveryTest {
   }
 
   @Test
+  void deletedTopicWithAnUnlocatedPartitionStaysDeleted() throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = movePastOutdatedReplica(groupId);
+    loseControllerMajority();
+    broker.killProcess();
+    createProcedure().recoverCluster();
+
+    waitFor(openAdmin().deleteTopicAsync("moved"));
+    startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(getMetadata().getTopic("__recovered-1")).isNull();
+    assertThat(scenario.cluster.brokers).allMatch(node -> node.findReplica(groupId) == null);
+  }
+
+  @Test
   void secondRunContinuesFromTheOutdatedSurvivor() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     SimulatedNode broker = movePastOutdatedReplica(groupId);

@@ -15,6 +15,12 @@ public record LostInterval(long startMillis, long endMillis) {
     return Instant.ofEpochMilli(endMillis);
   }
 
+  /** Returns the smallest interval that contains this one and {@code other}. */
+  public LostInterval spanInterval(LostInterval other) {
+    return new LostInterval(
+        Math.min(startMillis, other.startMillis), Math.max(endMillis, other.endMillis));
+  }
+
   /** Returns the ISO-8601 form, {@code START/END}. */
   @Override
   public String toString() {

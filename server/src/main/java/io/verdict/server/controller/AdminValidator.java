@@ -84,7 +84,7 @@ final class AdminValidator {
     if (operation instanceof CreateTopic create) {
       return createTopic(create);
     } else if (operation instanceof DeleteTopic delete) {
-      return List.of(new RemoveTopic(requireUserTopic(delete.name()).topicId()));
+      return deleteTopic(requireUserTopic(delete.name()));
     } else if (operation instanceof GrowTopic grow) {
       return growTopic(grow);
     } else if (operation instanceof ConfigureTopic configure) {
@@ -135,6 +135,16 @@ final class AdminValidator {
         new TopicMetadata(topicId, request.name(), new int[0], configs),
         partitionCount,
         replicationFactor);
+  }
+
+  private List<Change> deleteTopic(TopicMetadata topic) {
+    Change removal = new RemoveTopic(topic.topicId());
+    if (Arrays.stream(topic.groupIds()).noneMatch(metadata::isGroupUnlocated)) {
+      return List.of(removal);
+    }
+    UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
+    Arrays.stream(topic.groupIds()).forEach(unlocated::removeGroup);
+    return List.of(removal, unlocated.createChange());
   }
 
   private List<Change> growTopic(GrowTopic request) throws Rejection {

@@ -77,14 +77,6 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
     return logTimeMillis < horizonMillis ? ErrorCode.EXPIRED : ErrorCode.NONE;
   }
 
-  /** Returns whether {@code record} closed its key after the last loss. */
-  boolean isClosedAfterLastLoss(@Nullable KeyRecord record) {
-    Timeline.Loss loss = findPrecedingLoss(record);
-    return record instanceof KeyRecord.Closed
-        && loss != null
-        && loss.equals(state.getTimeline().getLastLoss());
-  }
-
   /**
    * Returns whether a handle may have had another answer before a loss that {@code commit} follows.
    */

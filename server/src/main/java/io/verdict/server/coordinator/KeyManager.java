@@ -146,7 +146,10 @@ final class KeyManager {
   private boolean isWithheld(@Nullable KeyRecord record, boolean hasCreationTime) {
     WithheldOutcomes withheld = state.getWithheldOutcomes();
     return withheld.containsKey(record, hasCreationTime)
-        || (horizon.isClosedAfterLastLoss(record) && withheld.containsKey(null, hasCreationTime));
+        || (!hasCreationTime
+            && record instanceof KeyRecord.Closed
+            && withheld.followsUnacknowledgedLoss(
+                record.logIndex() > 0 ? record.logIndex() : Long.MAX_VALUE));
   }
 
   private ErrorCode getKeyError(KeyRequest request, @Nullable KeyRecord record) {

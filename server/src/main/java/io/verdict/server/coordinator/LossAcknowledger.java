@@ -1,5 +1,6 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.protocol.transaction.LostInterval;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.LossMessage.LossStatus;
 import io.verdict.protocol.message.LossMessage.ShardLoss;
@@ -33,13 +34,18 @@ record LossAcknowledger(ShardState state, LeaderLog log, int maxPendingRequests)
         });
   }
 
+  /** An acknowledgement covers earlier losses too, so the interval spans those that need one. */
   private @Nullable ShardLoss getLastLoss() {
-    Timeline.Loss loss = state.getTimeline().getLastLoss();
-    return loss == null
-        ? null
-        : new ShardLoss(
-            loss.gapEndMillis(),
-            loss.interval(),
-            state.getWithheldOutcomes().needsAcknowledgement());
+    Timeline.Loss last = state.getTimeline().getLastLoss();
+    if (last == null) {
+      return null;
+    }
+    WithheldOutcomes withheld = state.getWithheldOutcomes();
+    LostInterval interval =
+        state.getTimeline().getLosses().stream()
+            .filter(loss -> withheld.followsUnacknowledgedLoss(loss.logIndex()))
+            .map(Timeline.Loss::interval)
+            .reduce(last.interval(), LostInterval::spanInterval);
+    return new ShardLoss(last.gapEndMillis(), interval, withheld.needsAcknowledgement());
   }
 }

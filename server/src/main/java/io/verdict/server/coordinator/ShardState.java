@@ -231,7 +231,7 @@ final class ShardState {
       timeline.addLoss(index, loss, previousLogTimeMillis, getLogTimeMillis());
       applyRecovery();
     } else if (record instanceof StateRecord.WithholdOutcomes withhold) {
-      withheldOutcomes.addRecord(withhold);
+      withheldOutcomes.addLoss(index, withhold);
     } else if (record instanceof StateRecord.AcknowledgeLoss) {
       withheldOutcomes.acknowledgeLoss();
     } else if (record instanceof StateRecord.SetWallClock clock) {

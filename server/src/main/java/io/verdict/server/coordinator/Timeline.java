@@ -88,6 +88,10 @@ final class Timeline {
     return losses.stream().map(Loss::interval).toList();
   }
 
+  List<Loss> getLosses() {
+    return List.copyOf(losses);
+  }
+
   @Nullable Loss getLastLoss() {
     return findLastLossBefore(Long.MAX_VALUE);
   }

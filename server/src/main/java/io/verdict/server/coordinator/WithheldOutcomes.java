@@ -25,19 +25,21 @@ final class WithheldOutcomes {
   private final List<WithholdOutcomes> records = new ArrayList<>();
   private final RangeSet<Long> logIndexes = TreeRangeSet.create();
   private final Map<EpochId, RangeSet<Long>> commitSequences = new HashMap<>();
-  private boolean needsAcknowledgement;
+
+  /** The entry that declared the earliest unacknowledged loss, or 0. */
+  private long firstUnacknowledgedIndex;
 
   /** Consecutive transactions of one epoch. */
   record SequenceRun(long producerId, int epoch, long firstSequence, long lastSequence) {}
 
   /** The stored form. */
-  record Image(List<WithholdOutcomes> records, boolean needsAcknowledgement) {
-    static final Image EMPTY = new Image(List.of(), false);
+  record Image(List<WithholdOutcomes> records, long firstUnacknowledgedIndex) {
+    static final Image EMPTY = new Image(List.of(), 0);
   }
 
   WithheldOutcomes(Image image) {
     image.records().forEach(this::addRecord);
-    needsAcknowledgement = image.needsAcknowledgement();
+    firstUnacknowledgedIndex = image.firstUnacknowledgedIndex();
   }
 
   static List<SequenceRun> createRuns(List<TransactionId> ids) {
@@ -61,16 +63,22 @@ final class WithheldOutcomes {
   }
 
   Image createImage() {
-    return new Image(List.copyOf(records), needsAcknowledgement);
+    return new Image(List.copyOf(records), firstUnacknowledgedIndex);
   }
 
   boolean isEmpty() {
     return records.isEmpty();
   }
 
-  void addRecord(WithholdOutcomes record) {
+  void addLoss(long logIndex, WithholdOutcomes record) {
+    addRecord(record);
+    if (!needsAcknowledgement()) {
+      firstUnacknowledgedIndex = logIndex;
+    }
+  }
+
+  private void addRecord(WithholdOutcomes record) {
     records.add(record);
-    needsAcknowledgement = true;
     logIndexes.add(Range.closedOpen(record.firstIndex(), record.lastIndex() + 1));
     for (SequenceRun run : record.commits()) {
       commitSequences
@@ -81,11 +89,16 @@ final class WithheldOutcomes {
 
   /** Returns whether unstored keys without a creation time are refused. */
   boolean needsAcknowledgement() {
-    return needsAcknowledgement;
+    return firstUnacknowledgedIndex > 0;
+  }
+
+  /** Returns whether an unacknowledged loss was declared at or before {@code logIndex}. */
+  boolean followsUnacknowledgedLoss(long logIndex) {
+    return needsAcknowledgement() && logIndex >= firstUnacknowledgedIndex;
   }
 
   void acknowledgeLoss() {
-    needsAcknowledgement = false;
+    firstUnacknowledgedIndex = 0;
   }
 
   boolean containsDecision(TransactionId id, Decision decision) {
@@ -99,7 +112,7 @@ final class WithheldOutcomes {
   /** Returns whether a key's state is withheld; {@code record} is null for an unstored key. */
   boolean containsKey(@Nullable KeyRecord record, boolean hasCreationTime) {
     return record == null
-        ? needsAcknowledgement && !hasCreationTime
+        ? needsAcknowledgement() && !hasCreationTime
         : logIndexes.contains(record.logIndex());
   }
 }
