@@ -9,6 +9,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
@@ -18,6 +19,7 @@ import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
 import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.AdminOperation.UnregisterBroker;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.broker.Partition;
@@ -29,6 +31,7 @@ import io.verdict.server.node.NodeLoop;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -361,7 +364,6 @@ class MetadataRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("recover-commits-overwritten-topic-creation: a replica stores no topic id")
   void keepsLostTopicApartFromAnOverwrittenCreation() throws IOException {
     List<SimulatedNode> lostNodes = logOnlyOnLeader(new CreateTopic("refunds", 1, 3, Map.of()));
     waitFor(openAdmin().performOperationAsync(new CreateTopic("payments", 1, 3, Map.of())));
@@ -375,7 +377,6 @@ class MetadataRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("recover-commits-overwritten-topic-creation: the whole log is committed")
   void keepsTopicDespiteAnOverwrittenDeletion() throws IOException {
     int groupId = createTopic("payments", 3);
     List<SimulatedNode> lostNodes = logOnlyOnLeader(new DeleteTopic("payments"));
@@ -387,6 +388,44 @@ class MetadataRecoveryTest {
 
     assertThat(getMetadata().getTopic("payments")).isNotNull();
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+  }
+
+  /** The new controllers receive the deletion and its reversal in separate appends. */
+  @Test
+  void noFollowerPublishesAnOverwrittenDeletion() throws IOException {
+    scenario = Scenario.startClusterWithSmallAppends(32);
+    waitForCheckpoint();
+    createTopic("payments", 3);
+    logOnlyOnLeader(new DeleteTopic("payments")).forEach(SimulatedNode::eraseDisk);
+    startNodes();
+    List<MetadataDelta.Change> publishedChanges = new ArrayList<>();
+    scenario.simulation.setInterceptor(
+        (source, target, message) -> {
+          if (message instanceof MetadataUpdate update) {
+            publishedChanges.addAll(MetadataDelta.CODEC.decode(update.delta()).changes());
+          }
+          return message instanceof RaftMessage.Append append
+                  && append.entries().stream().anyMatch(entry -> entry.payload().length > 0)
+              ? Duration.ofMillis(20).toNanos()
+              : 0;
+        });
+
+    recoverCluster();
+
+    assertThat(publishedChanges).noneMatch(MetadataDelta.RemoveTopic.class::isInstance);
+  }
+
+  @Test
+  void keepsCommittedDeletionAtTheEndOfTheSurvivingLog() throws IOException {
+    createTopicWithRecords("payments", 3);
+    waitFor(openAdmin().deleteTopicAsync("payments"));
+    scenario.runFor(Duration.ofMillis(100));
+    getSurvivor().killProcess();
+    loseControllerMajority();
+
+    recoverCluster();
+
+    assertThat(getMetadata().getTopic("payments")).isNull();
   }
 
   /** Kills the metadata leader, and returns the other controllers, which continue without it. */

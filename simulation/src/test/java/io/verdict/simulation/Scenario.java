@@ -9,6 +9,7 @@ import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.wal.StorageConfig;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -69,6 +70,33 @@ final class Scenario {
     Scenario scenario = new Scenario(new ClusterPlan(3, 3, 3, 1, 1, components));
     scenario.waitUntilReplicated();
     return scenario;
+  }
+
+  /** Limits each append, and the entries in flight to a follower, to {@code maxBytes}. */
+  static Scenario startClusterWithSmallAppends(int maxBytes) {
+    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
+    RaftConfig raft = defaults.raft();
+    RaftConfig limited =
+        new RaftConfig(
+            raft.rebalanceDelayNanos(),
+            maxBytes,
+            maxBytes,
+            raft.maxConnectionInFlightBytes(),
+            raft.maxUncommittedBytes(),
+            raft.catchUpBytesPerSecond());
+    return startCluster(
+        new ClusterPlan(
+            3,
+            3,
+            0,
+            1,
+            1,
+            new ComponentConfigs(
+                defaults.storage(),
+                limited,
+                defaults.controller(),
+                defaults.coordinator(),
+                defaults.broker())));
   }
 
   void waitUntilReplicated() {

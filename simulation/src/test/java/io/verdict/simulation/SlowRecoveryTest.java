@@ -8,8 +8,6 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.server.broker.Partition;
-import io.verdict.server.node.ComponentConfigs;
-import io.verdict.server.raft.RaftConfig;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
 import java.time.Duration;
@@ -32,7 +30,7 @@ class SlowRecoveryTest {
   /** So small that the delay of each message limits the transfer rate. */
   private static final int MAX_IN_FLIGHT_BYTES = 256;
 
-  private final Scenario scenario = Scenario.startCluster(createPlan());
+  private final Scenario scenario = Scenario.startClusterWithSmallAppends(MAX_IN_FLIGHT_BYTES);
   private final SimulatedCluster cluster = scenario.cluster;
 
   @Test
@@ -161,30 +159,5 @@ class SlowRecoveryTest {
   private Duration measureTimeUntil(long startNanos, BooleanSupplier condition) {
     scenario.waitUntil(RECOVERY_TIMEOUT, condition);
     return Duration.ofNanos(scenario.context.getNowNanos() - startNanos);
-  }
-
-  private static ClusterPlan createPlan() {
-    ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
-    RaftConfig raft = defaults.raft();
-    RaftConfig limited =
-        new RaftConfig(
-            raft.rebalanceDelayNanos(),
-            MAX_IN_FLIGHT_BYTES,
-            MAX_IN_FLIGHT_BYTES,
-            raft.maxConnectionInFlightBytes(),
-            raft.maxUncommittedBytes(),
-            raft.catchUpBytesPerSecond());
-    return new ClusterPlan(
-        3,
-        3,
-        0,
-        1,
-        1,
-        new ComponentConfigs(
-            defaults.storage(),
-            limited,
-            defaults.controller(),
-            defaults.coordinator(),
-            defaults.broker()));
   }
 }

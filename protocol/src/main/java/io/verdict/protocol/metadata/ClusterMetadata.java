@@ -58,6 +58,9 @@ public interface ClusterMetadata {
   /** Returns the next partition group id. A lower id without a partition was deleted. */
   int getNextGroupId();
 
+  /** Returns the first group id that is neither issued nor reserved. */
+  int getUnreservedGroupId();
+
   /** Returns whether a partition is known to be deleted, as opposed to not yet known. */
   default boolean isPartitionDeleted(int groupId) {
     return groupId < getNextGroupId() && getPartition(groupId) == null;

@@ -123,6 +123,18 @@ public record MetadataDelta(List<Change> changes) {
     }
   }
 
+  /**
+   * Reserves the unused group ids below {@code endGroupId} for the next entry. Unlike those below
+   * {@link SetNextGroupId}, they do not count as deleted.
+   */
+  @Tag(18)
+  public record ReserveGroupIds(int endGroupId) implements Change {
+    @Override
+    public int getMinVersion() {
+      return Versions.V3;
+    }
+  }
+
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 

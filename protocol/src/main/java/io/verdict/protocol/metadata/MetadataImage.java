@@ -48,6 +48,7 @@ public final class MetadataImage implements ClusterMetadata {
   private Int2ObjectHashMap<PartitionMetadata> partitions = createPartitionMap();
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
+  private int reservedEndGroupId;
   private List<Integer> unlocatedGroupBounds = List.of();
   private boolean rebalancing;
   private List<Impairment> impairments = List.of();
@@ -86,6 +87,7 @@ public final class MetadataImage implements ClusterMetadata {
     brokers.clear();
     access.clear();
     additions.clear();
+    reservedEndGroupId = 0;
     unlocatedGroupBounds = List.of();
     topicsByName.clear();
     topicsById.clear();
@@ -115,6 +117,9 @@ public final class MetadataImage implements ClusterMetadata {
       changes.add(new SetClusterSettings(clusterVersion, timing));
     }
     changes.add(new SetNextGroupId(nextGroupId));
+    if (reservedEndGroupId > nextGroupId) {
+      changes.add(new MetadataDelta.ReserveGroupIds(reservedEndGroupId));
+    }
     if (!unlocatedGroupBounds.isEmpty()) {
       changes.add(new MetadataDelta.SetUnlocatedGroups(unlocatedGroupBounds));
     }
@@ -160,6 +165,8 @@ public final class MetadataImage implements ClusterMetadata {
       impairments = set.impairments();
     } else if (change instanceof MetadataDelta.SetUnlocatedGroups set) {
       unlocatedGroupBounds = set.bounds();
+    } else if (change instanceof MetadataDelta.ReserveGroupIds reserve) {
+      reservedEndGroupId = reserve.endGroupId();
     } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
@@ -327,6 +334,11 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public int getNextGroupId() {
     return nextGroupId;
+  }
+
+  @Override
+  public int getUnreservedGroupId() {
+    return Math.max(nextGroupId, reservedEndGroupId);
   }
 
   @Override

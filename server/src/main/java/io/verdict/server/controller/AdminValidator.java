@@ -163,7 +163,7 @@ final class AdminValidator {
 
   private List<Change> addPartitions(TopicMetadata topic, int count, int replicationFactor)
       throws Rejection {
-    int firstGroupId = metadata.getNextGroupId();
+    int firstGroupId = metadata.getUnreservedGroupId();
     checkLimit(
         "partitions in the cluster",
         (long) metadata.getPartitions().size() + count,
@@ -254,7 +254,7 @@ final class AdminValidator {
   private List<Change> recreatePartitions(List<Integer> groupIds) throws Rejection {
     checkLimit(
         "partitions ever created",
-        (long) metadata.getNextGroupId() + groupIds.size(),
+        (long) metadata.getUnreservedGroupId() + groupIds.size(),
         Integer.MAX_VALUE);
     return PartitionRecreation.createChanges(metadata, Set.copyOf(groupIds));
   }

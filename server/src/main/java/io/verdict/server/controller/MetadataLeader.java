@@ -17,6 +17,7 @@ import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
+import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.MetadataImage;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
@@ -57,6 +58,8 @@ final class MetadataLeader {
   private record QueuedRequest(
       Connection connection, AdminRequest request, RequestOrder order, long deadlineNanos) {}
 
+  private record PlannedEntry(List<Change> changes, @Nullable QueuedRequest queued) {}
+
   private final EventLoop loop;
   private final Replica replica;
   private final MetadataState state;
@@ -76,6 +79,9 @@ final class MetadataLeader {
 
   /** The index of the entry in flight, or 0. */
   private long pendingIndex;
+
+  /** The entry that must directly follow the one in flight. */
+  private @Nullable PlannedEntry nextEntry;
 
   /** Null unless the log is being recovered. */
   private @Nullable MetadataRecovery recovery;
@@ -234,6 +240,9 @@ final class MetadataLeader {
     if (pendingRequest != null) {
       pendingRequest.connection.send(createNotLeaderResponse(pendingRequest.request));
     }
+    if (nextEntry != null && nextEntry.queued != null) {
+      nextEntry.queued.connection.send(createNotLeaderResponse(nextEntry.queued.request));
+    }
   }
 
   private void scheduleProposal() {
@@ -245,12 +254,16 @@ final class MetadataLeader {
 
   private void proposeNextEntry() {
     proposalScheduled = false;
+    if (nextEntry != null && canAppend()) {
+      PlannedEntry entry = nextEntry;
+      nextEntry = null;
+      appendRequestEntry(entry.changes, entry.queued);
+    }
     if (restore != null && canAppend()) {
-      appendChanges(
-          restore.planChanges(state.getImage(), replica, loop.getWallClockMillis()), null);
+      appendChanges(restore.planChanges(state.getImage(), replica, loop.getWallClockMillis()));
     }
     if (leaderScanDue && canAppend()) {
-      appendChanges(settingsPlanner.planChanges(), null);
+      appendChanges(settingsPlanner.planChanges());
     }
     if (recovery != null) {
       if (canAppend()) {
@@ -264,13 +277,13 @@ final class MetadataLeader {
       changes.addAll(leaderSelector.selectLeaders(balanceScanDue));
       leaderScanDue = false;
       balanceScanDue = false;
-      appendChanges(changes, null);
+      appendChanges(changes);
     }
     if (reassignmentScanDue && canAppend()) {
       reassignmentScanDue = false;
       List<Change> changes = new ArrayList<>(reassignmentPlanner.planChanges());
       changes.addAll(adopter.planChanges());
-      appendChanges(changes.isEmpty() ? trafficBalancer.planChanges() : changes, null);
+      appendChanges(changes.isEmpty() ? trafficBalancer.planChanges() : changes);
     }
     performQueuedRequests();
   }
@@ -424,19 +437,47 @@ final class MetadataLeader {
           "Performing {} for {}",
           AdminValidator.describeOperation(request.operation()),
           queued.connection.getPeer().principal());
-      appendChanges(changes, queued);
+      appendOperation(changes, queued);
     }
     return true;
   }
 
-  private void appendChanges(List<Change> changes, @Nullable QueuedRequest queued) {
+  /**
+   * Only a later entry proves to a {@link MetadataRecovery} that an entry was committed. So a
+   * creation follows the reservation of its group ids, which no other leader can then have issued,
+   * and a deletion precedes an empty entry.
+   */
+  private void appendOperation(List<Change> changes, QueuedRequest queued) {
+    MetadataImage image = state.getImage();
+    int endGroupId =
+        changes.stream()
+            .filter(SetTopic.class::isInstance)
+            .flatMapToInt(change -> Arrays.stream(((SetTopic) change).topic().groupIds()))
+            .map(groupId -> groupId + 1)
+            .reduce(0, Math::max);
+    if (endGroupId > image.getUnreservedGroupId() && image.getClusterVersion() >= Versions.V3) {
+      appendEntry(null, List.of(new MetadataDelta.ReserveGroupIds(endGroupId)));
+      nextEntry = new PlannedEntry(changes, queued);
+      return;
+    }
+    appendRequestEntry(changes, queued);
+    if (queued.request.operation() instanceof AdminOperation.DeleteTopic) {
+      nextEntry = new PlannedEntry(List.of(), null);
+    }
+  }
+
+  private void appendChanges(List<Change> changes) {
     if (!changes.isEmpty()) {
-      UUID requestId = queued == null ? null : queued.request.requestId();
-      pendingRequest = queued;
-      appendEntry(requestId, changes);
-      if (queued != null) {
-        conflicts.recordOperation(queued.request.operation(), pendingIndex, queued.order);
-      }
+      appendEntry(null, changes);
+    }
+  }
+
+  private void appendRequestEntry(List<Change> changes, @Nullable QueuedRequest queued) {
+    UUID requestId = queued == null ? null : queued.request.requestId();
+    pendingRequest = queued;
+    appendEntry(requestId, changes);
+    if (queued != null) {
+      conflicts.recordOperation(queued.request.operation(), pendingIndex, queued.order);
     }
   }
 

@@ -9,8 +9,12 @@ import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
+import io.verdict.protocol.metadata.MetadataDelta.RemoveTopic;
 import io.verdict.protocol.metadata.MetadataDelta.SetBroker;
+import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.metadata.PartitionChanges;
+import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
@@ -67,9 +71,10 @@ final class MetadataRecovery {
       Replica replica,
       @Nullable MetadataRestore restore,
       long wallClockMillis) {
-    MetadataImage image = replayLog(applied, replica);
+    List<Change> changes = new ArrayList<>();
+    MetadataImage image = replayLog(applied, replica, changes);
     // Running brokers can confirm the outdated settings as soon as this entry is committed.
-    List<Change> changes = new ArrayList<>(RetentionSuspension.planChanges(image));
+    changes.addAll(RetentionSuspension.planChanges(image));
     if (restore != null) {
       changes.addAll(restore.planEpochChanges(image, replica, wallClockMillis));
     }
@@ -78,17 +83,54 @@ final class MetadataRecovery {
         MetadataState.createRecoveryRequestId(replica.getTerm()), new MetadataDelta(changes));
   }
 
-  /** Returns a copy of {@code applied} with the remaining entries of {@code replica}. */
+  /** Returns the metadata from which a recovery of {@code replica} would continue. */
   static MetadataImage replayLog(MetadataImage applied, Replica replica) {
+    return replayLog(applied, replica, new ArrayList<>());
+  }
+
+  /**
+   * A leader has one command in flight, so the lost voters can have overwritten only the last. If
+   * that deletes a topic, the changes that undo it are applied and put into {@code reversal}.
+   */
+  private static MetadataImage replayLog(
+      MetadataImage applied, Replica replica, List<Change> reversal) {
     MetadataImage image = MetadataImage.createFromSnapshot(applied.createSnapshot());
+    List<Change> lastReversal = List.of();
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
       LogEntry entry = requireNonNull(replica.getLogReader().getCachedEntry(index));
       if (entry.type() == LogEntry.Type.COMMAND) {
-        image.applyDelta(
-            index, ((MetadataRecord.Entry) MetadataRecord.CODEC.decode(entry.payload())).delta());
+        MetadataDelta delta =
+            ((MetadataRecord.Entry) MetadataRecord.CODEC.decode(entry.payload())).delta();
+        lastReversal = planDeletionReversal(image, delta);
+        image.applyDelta(index, delta);
       }
     }
+    image.applyDelta(image.getVersion(), new MetadataDelta(lastReversal));
+    reversal.addAll(lastReversal);
     return image;
+  }
+
+  /** Returns the changes that restore the topics of {@code metadata} that {@code delta} deletes. */
+  private static List<Change> planDeletionReversal(ClusterMetadata metadata, MetadataDelta delta) {
+    Set<UUID> topicIds = new TreeSet<>();
+    for (Change change : delta.changes()) {
+      if (change instanceof RemoveTopic remove) {
+        topicIds.add(remove.topicId());
+      } else if (change instanceof SetTopic set) {
+        topicIds.remove(set.topic().topicId());
+      }
+    }
+    List<Change> changes = new ArrayList<>();
+    PartitionChanges partitions = new PartitionChanges();
+    for (UUID topicId : topicIds) {
+      TopicMetadata topic = requireNonNull(metadata.getTopic(topicId));
+      changes.add(new SetTopic(topic));
+      for (int groupId : topic.groupIds()) {
+        partitions.copyPartition(requireNonNull(metadata.getPartition(groupId)));
+      }
+    }
+    changes.addAll(partitions.toChanges());
+    return changes;
   }
 
   private static Change invalidateRegistration(BrokerMetadata broker) {

@@ -30,7 +30,7 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
     changes.add(
         new SetNextGroupId(
             skipValues(
-                metadata.getNextGroupId(),
+                metadata.getUnreservedGroupId(),
                 RecoveryPlanner.SKIPPED_GROUP_ID_COUNT + getAgeSeconds(wallClockMillis))));
     return changes;
   }

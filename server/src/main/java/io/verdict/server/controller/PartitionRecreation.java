@@ -31,7 +31,7 @@ final class PartitionRecreation {
     List<Change> changes = new ArrayList<>();
     PartitionChanges partitions = new PartitionChanges();
     UnlocatedGroups unlocated = new UnlocatedGroups(metadata);
-    int nextGroupId = metadata.getNextGroupId();
+    int nextGroupId = metadata.getUnreservedGroupId();
     for (TopicMetadata topic : metadata.getTopics()) {
       if (Arrays.stream(topic.groupIds()).noneMatch(lostGroupIds::contains)) {
         continue;

@@ -54,7 +54,7 @@ public final class RecoveryPlanner {
     int unusedGroupId =
         inventory.getGroupIds().stream()
             .mapToInt(groupId -> groupId + 1)
-            .reduce(metadata.getNextGroupId(), Math::max);
+            .reduce(metadata.getUnreservedGroupId(), Math::max);
     int nextGroupId = IntMath.saturatedAdd(unusedGroupId, SKIPPED_GROUP_ID_COUNT);
     changes.add(new SetNextGroupId(nextGroupId));
     if (metadata.getClusterVersion() >= Versions.V3) {

@@ -1,10 +1,10 @@
 package io.verdict.server.coordinator;
 
-import io.verdict.protocol.transaction.LostInterval;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.LossMessage.LossStatus;
 import io.verdict.protocol.message.LossMessage.ShardLoss;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.transaction.LostInterval;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

@@ -74,7 +74,7 @@ final class Follower implements Role {
     log.mergeEntries(previousIndex, entries);
     matchIndex = Math.max(matchIndex, previousIndex + entries.size());
     if (isApplyDue(entries)) {
-      log.commitEntries(Math.min(append.commitIndex(), matchIndex));
+      log.commitEntries(findApplicableIndex(append.commitIndex()));
     }
     if (replica.isClosed()) {
       return;
@@ -88,6 +88,20 @@ final class Follower implements Role {
     } else if (synced || append.respondNow()) {
       sendResponse(AppendStatus.ACCEPTED, 0);
     }
+  }
+
+  /**
+   * A recovery of the metadata log may undo the last command before its term. So a follower that
+   * catches up applies, and publishes, a command of an earlier term only with the next command.
+   */
+  private long findApplicableIndex(long leaderCommitIndex) {
+    if (leaderCommitIndex <= matchIndex || replica.getGroupId() != GroupIds.METADATA) {
+      return Math.min(leaderCommitIndex, matchIndex);
+    }
+    long commandIndex = log.findLastUnappliedIndex(LogEntry.Type.COMMAND, matchIndex);
+    return commandIndex > 0 && log.getTerm(commandIndex) < replica.getTerm()
+        ? commandIndex - 1
+        : matchIndex;
   }
 
   /** Estimates the committed entries that follow {@code append} by the size of its own. */

@@ -235,16 +235,22 @@ final class ReplicaLog {
 
   private void findLatestMembership() {
     overridingMembership = null;
-    for (long index = storage.getLastIndex(); index > commitIndex; index--) {
-      LogEntry entry = requireNonNull(storage.getCachedEntry(index));
-      if (entry.type() == LogEntry.Type.MEMBERSHIP) {
-        membership = Membership.decode(entry.payload());
-        membershipIndex = index;
-        return;
+    long index = findLastUnappliedIndex(LogEntry.Type.MEMBERSHIP, storage.getLastIndex());
+    membership =
+        index > 0
+            ? Membership.decode(requireNonNull(storage.getCachedEntry(index)).payload())
+            : committedMembership;
+    membershipIndex = Math.max(index, commitIndex);
+  }
+
+  /** Returns the last unapplied entry of {@code type} up to {@code maxIndex}, or 0. */
+  long findLastUnappliedIndex(LogEntry.Type type, long maxIndex) {
+    for (long index = maxIndex; index > commitIndex; index--) {
+      if (requireNonNull(storage.getCachedEntry(index)).type() == type) {
+        return index;
       }
     }
-    membership = committedMembership;
-    membershipIndex = commitIndex;
+    return 0;
   }
 
   /** Requests a sync of the entries that no earlier request covers. */
