@@ -1,9 +1,11 @@
-# After `recover`, an unknown broker deleted a partition's newest replica (partly open)
+# After `recover`, an unknown broker deleted a partition's newest replica
 
 - **Found by:** reading, as the limit of [an earlier fix](bug-recover-misses-unknown-broker.md).
 - **Showed:** a partition moved to a broker that joined in the lost interval, while a former replica was down. The new broker was down during `recover`, and deleted its replica when it returned. The partition then had no leader for good, and `recover` listed nothing.
 - **Cause:** the outdated replica made the group count as located. Its other voters had deleted their replicas, but ran with the same directories, so they did not count as lost.
 - **Fix:** a partition whose surviving voters are no majority stays unlocated until it has a leader. If a broker returns with a newer log first, the partition continues there. Otherwise the next run of `recover` lists it, since a voter whose node holds another generation of the replica now counts as lost.
-- **Cost:** the second run, if that broker is gone. Two unreleased messages carry the generations.
-- **Open:** once the operator has let `recover` continue from the outdated replica, a returning broker still deletes its newer one. The first run does that too if the other voters' disks were lost. The two logs have then diverged under one group id, and storage cannot move a log to another id. That was not tried.
-- **Test:** `MetadataRecoveryTest`: `keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor`, `secondRunContinuesFromTheOutdatedSurvivor`, and `keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued`, which is expected to fail.
+- **Second fix:** once `recover` has continued from the outdated replica, the two logs have diverged under one group id. A broker therefore moves an unplaced replica to `suspect-group-*` if its epoch shows that it missed a recovery or a restore (`LogArchive`).
+  Rejected: keeping it in place, where a later reassignment would mix the logs; and serving it as `__recovered-N`, since storage cannot move a log to another id.
+- **Cost:** the second run, if that broker is gone. Two unreleased messages carry the generations. The directory needs hard links, occupies its space until the operator deletes it, and is not readable by consumers.
+- **Test:** `MetadataRecoveryTest`: `keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor`, `secondRunContinuesFromTheOutdatedSurvivor`, and `keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued`, which now counts the records on disk instead of expecting an open replica.
+  `NodeStorageTest.powerLossDuringArchivalLeavesTheLogOrItsArchive`.

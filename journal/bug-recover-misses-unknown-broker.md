@@ -7,5 +7,5 @@
   (`SetUnlocatedGroups`). A broker never deletes such a replica if it has entries. The metadata leader asks each run of a broker for its replicas, and adds them to a new
   topic `__recovered-N` once all their members have answered (`ReplicaAdopter`). Rejected: a second `recover`, since nothing would tell the operator to run it.
 - **Cost:** a metadata change of cluster version 3, so the bug remains with a lower `cluster.version.max`. After a recovery, one request per broker start and metadata leader.
-- **[Limit](bug-recover-deletes-unknown-newer-replica.md):** if a moved partition continues from a known broker's outdated replica, the unknown broker's replica is deleted.
+- **[Limit](bug-recover-deletes-unknown-newer-replica.md):** if a moved partition continues from a known broker's outdated replica, the unknown broker's replica is only kept on disk.
 - **Test:** `MetadataRecoveryTest.keepsReplicasOfABrokerThatNoSurvivorKnows`.

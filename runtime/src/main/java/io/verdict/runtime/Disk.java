@@ -21,6 +21,9 @@ public interface Disk {
   /** Atomically renames a file or directory, replacing a file at {@code targetPath}. */
   void rename(String sourcePath, String targetPath) throws IOException;
 
+  /** Creates the hard link {@code linkPath}, and its parents, to the file {@code sourcePath}. */
+  void createLink(String sourcePath, String linkPath) throws IOException;
+
   /** Deletes a file, or a directory and its contents, if it exists. */
   void delete(String path) throws IOException;
 

@@ -118,6 +118,17 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void createLink(String sourcePath, String linkPath) throws IOException {
+    Path link = resolvePath(linkPath);
+    try {
+      MoreFiles.createParentDirectories(link);
+      Files.createLink(link, resolvePath(sourcePath));
+    } catch (IOException failure) {
+      throw classifyFailure(link, failure);
+    }
+  }
+
+  @Override
   public void delete(String path) throws IOException {
     if (exists(path)) {
       MoreFiles.deleteRecursively(resolvePath(path), RecursiveDeleteOption.ALLOW_INSECURE);

@@ -39,6 +39,11 @@ public record ReadOnlyDisk(Path root) implements Disk {
   }
 
   @Override
+  public void createLink(String sourcePath, String linkPath) {
+    throw new ReadOnlyFileSystemException();
+  }
+
+  @Override
   public void delete(String path) {
     throw new ReadOnlyFileSystemException();
   }

@@ -9,6 +9,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
@@ -23,11 +24,13 @@ import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.PartitionEntries;
 import io.verdict.server.controller.RetentionSuspension;
 import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
 import io.verdict.server.health.RecoveryProcedure.Findings;
 import io.verdict.server.node.NodeLoop;
+import io.verdict.server.wal.OfflineLogReader;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
 class MetadataRecoveryTest {
@@ -521,8 +523,6 @@ class MetadataRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "recover-deletes-unknown-newer-replica: two logs have diverged under one group id")
   void keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
     SimulatedNode broker = movePastOutdatedReplica(groupId);
@@ -535,8 +535,40 @@ class MetadataRecoveryTest {
     scenario.runFor(Duration.ofSeconds(5));
 
     restartNodes(List.of(broker));
+    waitFor(
+        openAdmin()
+            .performOperationAsync(
+                new ReassignPartition("moved", 0, new int[] {broker.getNodeId()})));
+    waitForCheckpoint();
+    broker.losePower();
+    restartNodes(List.of(broker));
 
-    assertThat(broker.findReplica(groupId)).as("the only complete replica").isNotNull();
+    assertThat(scenario.cluster.findLeader(groupId)).isEqualTo(broker);
+    assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+    assertThat(countArchivedRecords(broker, groupId))
+        .as("the only complete replica")
+        .isEqualTo(2 * RECORD_COUNT);
+  }
+
+  private static int countArchivedRecords(SimulatedNode broker, int groupId) throws IOException {
+    List<Object> items = new ArrayList<>();
+    for (String name : broker.disk.listDirectory("")) {
+      if (name.startsWith("suspect-group-" + groupId + "-")) {
+        OfflineLogReader.open(broker.disk.copyDirectory(name))
+            .readEntries(
+                groupId,
+                0,
+                (index, entry) -> {
+                  if (entry.type() == LogEntry.Type.COMMAND) {
+                    items.addAll(PartitionEntries.decodeCommand(entry.payload()));
+                  }
+                  return true;
+                });
+      }
+    }
+    return items.stream()
+        .mapToInt(item -> item instanceof PartitionEntries.Write write ? write.recordCount() : 0)
+        .sum();
   }
 
   /** The next run discards entries that only {@code broker} has committed. */

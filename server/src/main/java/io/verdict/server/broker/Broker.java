@@ -19,6 +19,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.trace.Tracer;
+import io.verdict.protocol.transaction.Limits;
 import io.verdict.runtime.Worker;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
@@ -59,6 +60,9 @@ public final class Broker {
 
   /** Every partition, in the order of its next retention check. */
   private final ArrayDeque<Partition> maintenanceQueue = new ArrayDeque<>();
+
+  /** The groups whose closed replicas are still being archived. */
+  private final Set<Integer> archivingGroupIds = new TreeSet<>();
 
   private double maintenanceCredit;
   private boolean isMetadataCurrent;
@@ -218,7 +222,7 @@ public final class Broker {
     }
     int[] groupIds = wasCurrent ? changedGroupIds : listGroupIds(metadata);
     for (int groupId : groupIds) {
-      if (loopContext.ownsGroup(groupId)) {
+      if (loopContext.ownsGroup(groupId) && !archivingGroupIds.contains(groupId)) {
         reconcilePartition(metadata, groupId);
       }
     }
@@ -252,6 +256,10 @@ public final class Broker {
         }
         deletePartition(groupId, ErrorCode.UNKNOWN_TOPIC);
       }
+      return;
+    }
+    if (!isPlaced && partition != null && hasMissedRecovery(partition, placement)) {
+      archivePartition(partition);
       return;
     }
     if (!isPlaced) {
@@ -294,6 +302,31 @@ public final class Broker {
       partition.markDeleted(pendingWriteError);
       host.deleteReplica(groupId);
     }
+  }
+
+  /** The lost metadata may have used some of the epochs that the recovery skipped. */
+  private static boolean hasMissedRecovery(Partition partition, PartitionMetadata placement) {
+    return partition.getReplica().getLastIndex() > 0
+        && placement.leaderEpoch() - partition.getLeaderEpoch() >= Limits.SKIPPED_EPOCH_COUNT / 2;
+  }
+
+  private void archivePartition(Partition partition) {
+    int groupId = partition.getGroupId();
+    String directory = "suspect-group-" + groupId + "-epoch-" + partition.getLeaderEpoch();
+    LOG.warn(
+        "Moving the replica of group {} into '{}': a recovery or a restore continued the partition without it, so it may hold records that the partition lacks",
+        groupId,
+        directory);
+    partitions.remove(groupId);
+    partition.markDeleted(ErrorCode.NOT_LEADER);
+    archivingGroupIds.add(groupId);
+    host.archiveReplica(
+        groupId,
+        directory,
+        () -> {
+          archivingGroupIds.remove(groupId);
+          applyMetadata(new int[] {groupId});
+        });
   }
 
   private final class ClusterListener implements ClusterView.Listener {

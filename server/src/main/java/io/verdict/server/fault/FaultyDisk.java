@@ -57,6 +57,11 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void createLink(String sourcePath, String linkPath) throws IOException {
+    disk.createLink(sourcePath, linkPath);
+  }
+
+  @Override
   public void delete(String path) throws IOException {
     undoLog.deletePath(path);
   }

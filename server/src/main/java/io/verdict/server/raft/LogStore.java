@@ -17,6 +17,12 @@ public interface LogStore {
   void deleteLog(int groupId);
 
   /**
+   * Durably copies a log to {@code directory}, then deletes it and runs {@code onDeleted}. The log
+   * must not change meanwhile.
+   */
+  void archiveLog(int groupId, String directory, Runnable onDeleted);
+
+  /**
    * Starts a sync of all changes so far at the end of this iteration. Changes that nobody asks to
    * sync become durable with the next sync. Returns the sync number that will cover them.
    */

@@ -131,15 +131,26 @@ public final class RaftHost implements ReplicaHost {
 
   @Override
   public void deleteReplica(int groupId) {
+    if (closeReplica(groupId) || unopenedLogs.remove(groupId) != null) {
+      store.deleteLog(groupId);
+    }
+  }
+
+  @Override
+  public void archiveReplica(int groupId, String directory, Runnable onDeleted) {
+    InvariantViolation.check(closeReplica(groupId), "Not open: groupId=%d", groupId);
+    store.archiveLog(groupId, directory, onDeleted);
+  }
+
+  /** Returns whether the replica was open. */
+  private boolean closeReplica(int groupId) {
     RaftReplica replica = replicas.remove(groupId);
     if (replica != null) {
       electedReplicas.remove(replica);
       replica.close();
       peerMonitor.invalidatePeers();
     }
-    if (replica != null || unopenedLogs.remove(groupId) != null) {
-      store.deleteLog(groupId);
-    }
+    return replica != null;
   }
 
   @Override

@@ -28,4 +28,10 @@ public interface ReplicaHost {
 
   /** Closes a replica and deletes its log. Its state machine is not called again. */
   void deleteReplica(int groupId);
+
+  /**
+   * Closes an open replica and moves its log to {@code directory}. The group cannot be opened again
+   * before {@code onDeleted} runs.
+   */
+  void archiveReplica(int groupId, String directory, Runnable onDeleted);
 }

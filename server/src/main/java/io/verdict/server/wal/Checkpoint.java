@@ -32,7 +32,13 @@ record Checkpoint(
 
   /** Atomically and durably replaces the current checkpoint. */
   void writeTo(Disk disk) throws IOException {
-    try (Disk.File file = disk.openFile(TEMPORARY_PATH)) {
+    writeFile(disk, TEMPORARY_PATH);
+    disk.rename(TEMPORARY_PATH, PATH);
+    disk.syncDirectory(DIRECTORY);
+  }
+
+  void writeFile(Disk disk, String path) throws IOException {
+    try (Disk.File file = disk.openFile(path)) {
       file.truncate(0);
       BlockWriter writer = new BlockWriter(file);
       writer.writeBlock(HEADER_BYTES, this::encodeHeader);
@@ -50,8 +56,6 @@ record Checkpoint(
       writer.flushBuffer();
       file.sync();
     }
-    disk.rename(TEMPORARY_PATH, PATH);
-    disk.syncDirectory(DIRECTORY);
   }
 
   static Checkpoint readFrom(Disk disk) throws IOException {

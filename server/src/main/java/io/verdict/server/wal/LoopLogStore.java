@@ -9,6 +9,7 @@ import io.verdict.server.raft.Snapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -87,6 +88,19 @@ final class LoopLogStore implements LogStore {
       // Also lets a capture stop waiting for this log's external state.
       requestSync();
     }
+  }
+
+  @Override
+  public void archiveLog(int groupId, String directory, Runnable onDeleted) {
+    segmentStore.writeArchive(
+        directory,
+        Objects.requireNonNull(logs.get(groupId)).createState(/* walPosition= */ 0),
+        () ->
+            loop.execute(
+                () -> {
+                  deleteLog(groupId);
+                  onDeleted.run();
+                }));
   }
 
   @Override

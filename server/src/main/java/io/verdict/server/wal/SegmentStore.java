@@ -88,6 +88,15 @@ final class SegmentStore {
         });
   }
 
+  /** Writes a {@link LogArchive} after all queued chunks. */
+  void writeArchive(String directory, GroupState group, Runnable onDurable) {
+    writeWorker.submit(
+        () -> {
+          LogArchive.writeArchive(disk, directory, group);
+          onDurable.run();
+        });
+  }
+
   void runAfterQueuedReads(Runnable callback) {
     readWorker.submit(callback::run);
   }

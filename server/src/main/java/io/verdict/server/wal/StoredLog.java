@@ -531,21 +531,24 @@ final class StoredLog implements GroupLog {
 
   /** Returns the state after the WAL records before {@code walPosition}, which are all so far. */
   GroupState captureState(long walPosition) {
+    capturedState = createState(walPosition);
+    return capturedState;
+  }
+
+  GroupState createState(long walPosition) {
     queueChunk();
     refreshSnapshot();
     long appliedIndex = getAppliedIndex();
-    capturedState =
-        new GroupState(
-            groupId,
-            walPosition,
-            currentTerm,
-            votedFor,
-            Math.max(Math.min(commitIndex, getLastIndex()), appliedIndex),
-            snapshot,
-            terms.copyRunsThrough(appliedIndex),
-            segments.stream().map(LogSegment::getQueuedInfo).toList(),
-            cache.copyEntries(appliedIndex + 1, getLastIndex(), Long.MAX_VALUE));
-    return capturedState;
+    return new GroupState(
+        groupId,
+        walPosition,
+        currentTerm,
+        votedFor,
+        Math.max(Math.min(commitIndex, getLastIndex()), appliedIndex),
+        snapshot,
+        terms.copyRunsThrough(appliedIndex),
+        segments.stream().map(LogSegment::getQueuedInfo).toList(),
+        cache.copyEntries(appliedIndex + 1, getLastIndex(), Long.MAX_VALUE));
   }
 
   void flushExternalState(Runnable onDurable) {

@@ -69,7 +69,14 @@ final class WalFile implements AutoCloseable {
    */
   static void prepareFile(Disk disk, String sourcePath, long generation, long tag, int sizeBytes)
       throws IOException {
-    try (Disk.File file = disk.openFile(sourcePath)) {
+    writeEmptyFile(disk, sourcePath, generation, tag, sizeBytes);
+    disk.rename(sourcePath, getPath(generation));
+    disk.syncDirectory(DIRECTORY);
+  }
+
+  static void writeEmptyFile(Disk disk, String path, long generation, long tag, int sizeBytes)
+      throws IOException {
+    try (Disk.File file = disk.openFile(path)) {
       if (file.getSize() > sizeBytes) {
         file.truncate(sizeBytes);
       }
@@ -86,8 +93,6 @@ final class WalFile implements AutoCloseable {
       file.write(header.flip(), 0);
       file.sync();
     }
-    disk.rename(sourcePath, getPath(generation));
-    disk.syncDirectory(DIRECTORY);
   }
 
   static WalFile openFile(Disk disk, long generation) throws IOException {

@@ -69,6 +69,11 @@ final class MemoryLogStore implements LogStore {
   }
 
   @Override
+  public void archiveLog(int groupId, String directory, Runnable onDeleted) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long requestSync() {
     if (!syncRequested) {
       syncRequested = true;

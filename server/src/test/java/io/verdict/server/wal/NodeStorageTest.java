@@ -242,4 +242,32 @@ final class NodeStorageTest {
     assertThat(indexes).containsExactly(99L, 100L, 101L, 102L);
     assertThat(node.disk.getOperationCount()).isEqualTo(operationCount);
   }
+
+  @Test
+  void powerLossDuringArchivalLeavesTheLogOrItsArchive() throws IOException {
+    for (int operationCount = 0; operationCount < 100; operationCount++) {
+      StorageFixture archiving = new StorageFixture();
+      archiving.restart(StorageConfig.TINY);
+      archiving.commitEntries(100);
+      archiving.appendEntries(3);
+      assertThat(archiving.trySync()).isTrue();
+      archiving.disk.crashAfterOperations(operationCount);
+      for (int attemptCount = 0; archiving.log.getLastIndex() > 0; attemptCount++) {
+        assertThat(attemptCount).isLessThan(2);
+        archiving.store.archiveLog(StorageFixture.GROUP_ID, "archive", () -> {});
+        archiving.simulator.runFor(StorageConfig.TINY.checkpointInterval().multipliedBy(2));
+        archiving.disk.clearFaults();
+        archiving.restart(StorageConfig.TINY);
+      }
+
+      List<byte[]> payloads = new ArrayList<>();
+      OfflineLogReader.open(archiving.disk.copyDirectory("archive"))
+          .readEntries(StorageFixture.GROUP_ID, 0, (index, entry) -> payloads.add(entry.payload()));
+      assertThat(payloads)
+          .containsExactlyElementsOf(
+              LongStream.rangeClosed(1, 103)
+                  .mapToObj(index -> StorageFixture.createEntry(index).payload())
+                  .toList());
+    }
+  }
 }

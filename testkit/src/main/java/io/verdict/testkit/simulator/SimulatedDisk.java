@@ -8,6 +8,7 @@ import io.verdict.testkit.simulator.Inode.RegularFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -117,6 +118,16 @@ public final class SimulatedDisk implements Disk {
     return copy;
   }
 
+  /** Returns a disk whose root is a copy of {@code directory}. */
+  public SimulatedDisk copyDirectory(String directory) throws IOException {
+    if (!(findInode(directory) instanceof Directory inode)) {
+      throw new NoSuchFileException(directory);
+    }
+    SimulatedDisk copy = new SimulatedDisk(simulator);
+    copy.root = inode.createCopy();
+    return copy;
+  }
+
   public void restoreFrom(SimulatedDisk backup) {
     root = backup.root.createCopy();
     journal = new DirectoryJournal();
@@ -186,6 +197,18 @@ public final class SimulatedDisk implements Disk {
       throw new FileSystemException(sourcePath, targetPath, "Directory not empty");
     }
     journal.applyChange(new Update(source, null), new Update(target, inode));
+  }
+
+  @Override
+  public void createLink(String sourcePath, String linkPath) throws IOException {
+    beginOperation(DiskOperation.DIRECTORY_CHANGE);
+    if (!(findInode(sourcePath) instanceof RegularFile file)) {
+      throw new NoSuchFileException(sourcePath);
+    }
+    if (exists(linkPath)) {
+      throw new FileAlreadyExistsException(linkPath);
+    }
+    journal.applyChange(new Update(resolveEntry(linkPath, true), file));
   }
 
   @Override
