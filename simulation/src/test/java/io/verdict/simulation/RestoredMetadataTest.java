@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.server.broker.Partition;
 import io.verdict.server.health.RecoveryProcedure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Kafka's clients ignore a leader whose epoch is below one that they have seen. */
@@ -74,6 +77,34 @@ class RestoredMetadataTest {
     restartNodes();
 
     assertThat(commitRecord(clients, "restored")).isGreaterThan(lostOffset);
+  }
+
+  @Test
+  void repeatedGrowthReusesNoOffsetOrEpochOfALostPartition() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    scenario.performOperation(new AdminOperation.CreateTopic("grown", 1, 3, Map.of()));
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    restartNodes();
+    Partition lost = addPartition("grown");
+    assertThat(lost.getLogEndOffset()).isZero();
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      backup.replaceDisks(scenario.cluster.nodes);
+      restartNodes();
+      Partition added = addPartition("grown");
+      assertThat(added.getLogEndOffset()).isGreaterThan(lost.getLogEndOffset() + 1_000_000);
+      assertThat(added.getLeaderEpoch()).isGreaterThan(lost.getLeaderEpoch());
+      lost = added;
+    }
+  }
+
+  /** Returns the leader of the new second partition of {@code topic}. */
+  private Partition addPartition(String topic) {
+    scenario.performOperation(new AdminOperation.GrowTopic(topic, 2));
+    scenario.runFor(Duration.ofSeconds(2));
+    int groupId = requireNonNull(getMetadata().getTopic(topic)).groupIds()[1];
+    return requireNonNull(
+        requireNonNull(scenario.cluster.findLeader(groupId)).findPartition(groupId));
   }
 
   /** Returns the record's offset. */

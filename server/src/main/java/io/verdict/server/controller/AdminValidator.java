@@ -179,6 +179,7 @@ final class AdminValidator {
     }
     Int2IntCounterMap replicaCounts = countReplicas();
     PartitionChanges partitions = new PartitionChanges();
+    int leaderEpoch = selectFirstLeaderEpoch(topic);
     int groupId = firstGroupId;
     for (List<BrokerMetadata> replicas :
         ReplicaPlacement.placePartitions(
@@ -192,7 +193,7 @@ final class AdminValidator {
               .map(broker -> new ReplicaId(broker.nodeId(), broker.directoryId()))
               .toList();
       partitions.setReplicas(groupId, nodeIds, nodeIds, voters);
-      partitions.setLeader(groupId, nodeIds[0], replicas.get(0).incarnationId(), 1);
+      partitions.setLeader(groupId, nodeIds[0], replicas.get(0).incarnationId(), leaderEpoch);
       groupId++;
     }
     for (BrokerMetadata broker : brokers) {
@@ -209,6 +210,19 @@ final class AdminValidator {
         0,
         new SetTopic(new TopicMetadata(topic.topicId(), topic.name(), groupIds, topic.configs())));
     return changes;
+  }
+
+  /**
+   * If a restore or a recovery has skipped the epochs of {@code topic}, a new partition may replace
+   * a lost one. It then skips them too, which also gives it an offset gap.
+   */
+  private int selectFirstLeaderEpoch(TopicMetadata topic) {
+    int minEpoch =
+        Arrays.stream(topic.groupIds())
+            .map(groupId -> Objects.requireNonNull(metadata.getPartition(groupId)).leaderEpoch())
+            .min()
+            .orElse(0);
+    return minEpoch >= PartitionMetadata.MIN_RECREATION_EPOCH ? minEpoch : 1;
   }
 
   private List<Change> reassignPartition(ReassignPartition request) throws Rejection {
