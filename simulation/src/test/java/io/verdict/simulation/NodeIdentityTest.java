@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,16 +159,30 @@ class NodeIdentityTest {
   /** No current disk knows either copy, and the second copy has evidence against the first. */
   @Test
   void keepsItsMajorityWhenCopiesOfTwoReplacedDisksReturn() {
-    checkReturnOfTwoCopies(/* restartsWitnesses= */ false);
+    checkReturnOfTwoCopies(scenario -> {});
   }
 
   @Test
-  @ExpectedToFail("old-copy-discards-a-current-disk: a restarted witness has seen no replacement")
   void keepsItsMajorityWhenCopiesReturnAfterARestartOfTheWitnesses() {
-    checkReturnOfTwoCopies(/* restartsWitnesses= */ true);
+    checkReturnOfTwoCopies(NodeIdentityTest::restartWitnesses);
   }
 
-  private static void checkReturnOfTwoCopies(boolean restartsWitnesses) {
+  @Test
+  @ExpectedToFail("old-copy-discards-a-current-disk: either of two nodes may be the old copy")
+  void keepsItsMajorityWhenACopyReturnsToOneRestartedWitness() {
+    checkReturnOfTwoCopies(
+        scenario -> {
+          restartWitnesses(scenario);
+          scenario.cluster.nodes.get(2).killProcess();
+          restartNode(scenario, scenario.cluster.nodes.get(0));
+        });
+  }
+
+  private static void restartWitnesses(Scenario scenario) {
+    scenario.cluster.nodes.stream().skip(1).forEach(node -> restartNode(scenario, node));
+  }
+
+  private static void checkReturnOfTwoCopies(Consumer<Scenario> beforeFirstReturn) {
     Scenario scenario = Scenario.startClusterWithTinyStorage();
     List<SimulatedNode> nodes = scenario.cluster.nodes;
     SimulatedNode.Backup firstBackup = nodes.get(0).createBackup();
@@ -181,9 +196,7 @@ class NodeIdentityTest {
 
     nodes.get(0).expectHalt("old copy");
     nodes.get(0).restoreBackup(firstBackup);
-    if (restartsWitnesses) {
-      nodes.subList(1, nodes.size()).forEach(node -> restartNode(scenario, node));
-    }
+    beforeFirstReturn.accept(scenario);
     commitAfterRebuild(scenario);
     nodes.get(1).restoreBackup(secondBackup);
     nodes.get(1).startProcess();

@@ -69,9 +69,11 @@ public sealed interface LossMessage extends Message {
   /**
    * Precedes the answer to a starting node. The sender has never witnessed its directory, but
    * another one with its node id.
+   *
+   * @param isFromCurrentRun if not, the sender read that from its disk, which may be an old copy
    */
   @Tag(12)
-  record DirectoryReplaced() implements LossMessage, NodeOnly {}
+  record DirectoryReplaced(boolean isFromCurrentRun) implements LossMessage, NodeOnly {}
 
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}

@@ -83,6 +83,12 @@ public final class StartupCheck {
   /** The controllers that a restore separates from this node. */
   private final Set<Integer> conflictingControllerIds = new TreeSet<>();
 
+  /**
+   * The controllers that know only another directory of this node, and of which this node knows
+   * only another. Either side may be the old copy, so it takes a majority of them.
+   */
+  private final Set<Integer> replacedControllerIds = new TreeSet<>();
+
   private boolean oldCopy;
   private boolean isReplaced;
   private boolean isWitnessed;
@@ -270,7 +276,10 @@ public final class StartupCheck {
     complete = true;
     queries.values().forEach(Query::close);
     boolean setAside = oldCopy;
-    boolean needsNewId = hasJoinedEarlier && isReplaced && !isWitnessed;
+    boolean needsNewId =
+        hasJoinedEarlier
+            && !isWitnessed
+            && (isReplaced || replacedControllerIds.size() > controllers.size() / 2);
     worker.submit(
         () -> {
           if (setAside) {
@@ -342,7 +351,12 @@ public final class StartupCheck {
         Witness.refuseOtherHistory(source);
         return;
       }
-      isReplaced |= message instanceof DirectoryReplaced;
+      if (node != null && message instanceof DirectoryReplaced replaced) {
+        isReplaced |= replaced.isFromCurrentRun();
+        if (isController(node.nodeId()) && witnesses.isReplaced(node)) {
+          replacedControllerIds.add(node.nodeId());
+        }
+      }
       if (message instanceof ExcludeRuns runs) {
         runs.incarnationIds().forEach(directory::excludeRun);
       }

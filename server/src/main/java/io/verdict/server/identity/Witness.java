@@ -120,7 +120,8 @@ public final class Witness implements PositionWitness {
       connection.send(new ExcludeRuns(excludedIds));
     }
     if (store.isReplaced(getNode(connection)) && connection.supportsVersion(Versions.V3)) {
-      connection.send(new DirectoryReplaced());
+      connection.send(
+          new DirectoryReplaced(store.hasReportedInCurrentRun(getNode(connection).nodeId())));
     }
     connection.send(
         new StartupAnswer(directory.getFounding(), store.getEvidence(getNode(connection))));

@@ -49,7 +49,12 @@ public final class WitnessStore {
 
   /** Returns whether only another directory has reported under the id of {@code node}. */
   synchronized boolean isReplaced(NodeIdentity node) {
-    return getEvidence(node) == null && witnessedNodeIds.contains(node.nodeId());
+    return getEvidence(node) == null
+        && (witnessedNodeIds.contains(node.nodeId()) || addressByNodeId.containsKey(node.nodeId()));
+  }
+
+  synchronized boolean hasReportedInCurrentRun(int nodeId) {
+    return witnessedNodeIds.contains(nodeId);
   }
 
   synchronized void clearEvidence() {
