@@ -390,6 +390,7 @@ class MetadataRecoveryTest {
 
     assertThat(getMetadata().getTopic("payments")).isNotNull();
     assertThat(new OutcomeClients(scenario).countRecords(groupId)).isEqualTo(RECORD_COUNT);
+    commitRecords("payments");
   }
 
   /** The new controllers receive the deletion and its reversal in separate appends. */

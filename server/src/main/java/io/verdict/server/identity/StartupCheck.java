@@ -84,8 +84,8 @@ public final class StartupCheck {
   private final Set<Integer> conflictingControllerIds = new TreeSet<>();
 
   /**
-   * The controllers that know only another directory of this node, and of which this node knows
-   * only another. Either side may be the old copy, so it takes a majority of them.
+   * The controllers that know only another directory of this node, although this one has not just
+   * joined. They may be old copies themselves, so only a majority counts.
    */
   private final Set<Integer> replacedControllerIds = new TreeSet<>();
 
@@ -255,6 +255,14 @@ public final class StartupCheck {
         .orElse(null);
   }
 
+  /** Any other directory with the node id of a founding one is its replacement. */
+  private boolean isFoundingDirectory() {
+    return founding != null
+        && founding
+            .controllers()
+            .contains(new ReplicaId(nodeId, directory.getNodeIdentity().directoryId()));
+  }
+
   private boolean isController(int id) {
     return controllers.stream().anyMatch(controller -> controller.nodeId() == id);
   }
@@ -353,7 +361,7 @@ public final class StartupCheck {
       }
       if (node != null && message instanceof DirectoryReplaced replaced) {
         isReplaced |= replaced.isFromCurrentRun();
-        if (isController(node.nodeId()) && witnesses.isReplaced(node)) {
+        if (isController(node.nodeId()) && (isFoundingDirectory() || witnesses.isReplaced(node))) {
           replacedControllerIds.add(node.nodeId());
         }
       }
