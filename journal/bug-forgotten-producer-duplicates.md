@@ -1,12 +1,23 @@
 # A forgotten producer's retry is written twice (partly fixed)
 
-Found by reading. A partition forgets an idempotent producer after a day, or after 10 minutes while it has over 50,000. A batch that is still being
-retried then is stored again. Reordering after the same expiration is [fixed](bug-first-batch-overtaken-and-lost.md).
+Found by reading. A partition forgets an idempotent producer after a day, or after 10 minutes while it has over 50,000. A batch that was still being
+retried then was stored again. Reordering after the same expiration is [fixed](bug-first-batch-overtaken-and-lost.md).
+The clients' default delivery timeouts, 2 and 5 minutes, exclude the case.
 
-Expiration only saves memory, so a partition with at most 1,000 producers now forgets none. That costs up to 64 KiB of heap per replica.
+**Fixes.**
 
-Above that count the bug is inherent. Such a retry has the same bytes as a new batch. Producer ids are unlimited and never closed, so a bounded table must forget some. A batch's
-timestamps cannot date it, since the application sets them. Refusing unknown producers does not help: the Java client sends the batch again
-under a new epoch. The clients' default delivery timeouts, 2 and 5 minutes, exclude the case.
+- A partition with at most 1,000 producers forgets none. That costs up to 64 KiB of heap per replica.
+- Any other searches its log for an unknown producer's batch whose timestamps are over 5 minutes old (`DuplicateWrites`). A retry has its original's timestamps,
+  so the search starts at the first write that reaches them, and reads 16 MiB. An application that sets old timestamps pays that read for each producer's first batch.
+- A retry that is found leaves its producer unknown, so a new batch behind it has a gap, which is fatal for librdkafka. A gap is therefore retriable
+  if the preceding batch was unanswered at its arrival and has succeeded since.
 
-Tests: `IdempotentSequenceTest.retryOfAForgottenProducerIsWrittenOnce`. `retryOfAForgottenProducerAmongManyIsWrittenOnce` is expected to fail.
+**No complete fix exists.** Producer ids are unlimited and never closed, so bounded storage must forget some. Once retention or compaction has also removed the original,
+the retry and the partition are the same as for a batch whose first copy never arrived. Refusing both does not help: after a sequence error the Java client sends the batch
+again under a new epoch, and any other error loses the batch that never arrived.
+
+The search also misses an original whose timestamps are in the future, or lag the partition's highest by over 16 MiB of writes. Only a search of the
+whole log would find it, which every new producer of that partition would have to wait for.
+
+Tests: in `IdempotentSequenceTest`, `retryOfAForgottenProducerIsWrittenOnce`, `retryOfAForgottenProducerAmongManyIsWrittenOnce`, `newBatchOfAForgottenProducerIsWritten`
+and `newBatchBehindAForgottenProducersRetryIsRetriable`. `retryOfAForgottenProducersDeletedBatchIsWrittenOnce` is expected to fail.

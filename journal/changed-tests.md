@@ -79,6 +79,7 @@ An independent tester checked each.
 | `RelayTest` waits out a broker's 2 s after registration before it pauses the broker | The bound of 600 ms is unchanged. A pause directly after a registration is not covered |
 | `BackupIT` stops nodes with SIGTERM, and three tests acknowledge a loss | No assertion changed |
 | `fencing.scenario` and `late-write.scenario` expect a late batch's refusal | Stricter |
+| `ExternalClientsIT.kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged` uses a plain producer instead of an idempotent one, and `kafkajsGetsNoRejectionOfAnIdempotentCall` accepts a resolved call with 2 of 4 records stored (ac7095a) | Weaker: the rejection was [withdrawn for idempotent producers](bug-kafkajs-retry-drops-moved-partition.md), and no test showed their loss. `kafkajsDropsNothingOfAnIdempotentCall` now does, and is expected to fail |
 
 ## The independent check, repeated
 

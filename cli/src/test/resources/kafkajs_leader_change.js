@@ -1,13 +1,12 @@
 // Moves the odd partitions to the leader of the even ones, and twice sends a record to each partition.
 // Prints each round's result and its count of stored records, for ExternalClientsIT.
-// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call|during-idempotent-call|during-small-call
+// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call|during-idempotent-call|during-small-call [TOPIC]
 const library = `${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`;
 const { Kafka, logLevel } = require(library);
 const { connect } = require("node:net");
 const { setTimeout: sleep } = require("node:timers/promises");
 
-const [servers, mode] = process.argv.slice(2);
-const topic = `kafkajs-${mode}`;
+const [servers, mode, topic = `kafkajs-${mode}`] = process.argv.slice(2);
 const partitions = ["during-call", "during-idempotent-call"].includes(mode) ? [0, 1, 2, 3] : [0, 1];
 const movesDuringCall = mode.startsWith("during-");
 const config = { brokers: servers.split(","), logLevel: logLevel.NOTHING };

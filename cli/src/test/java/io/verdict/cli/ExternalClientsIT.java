@@ -239,6 +239,15 @@ class ExternalClientsIT {
         .endsWith("resolved, 4 stored");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "kafkajs-retry-drops-moved-partition: a rejection would stop the producer",
+      withExceptions = AssertionError.class)
+  void kafkajsDropsNothingOfAnIdempotentCall() throws Exception {
+    assertThat(sendAfterLeaderChange("during-idempotent-call kafkajs-idempotent-loss"))
+        .allMatch(line -> line.startsWith("rejected") || line.equals("resolved, 4 stored"));
+  }
+
   private static List<String> sendAfterLeaderChange(String mode) throws Exception {
     return getLines(runScript(List.of("node"), "/kafkajs_leader_change.js", servers + " " + mode));
   }

@@ -1,23 +1,29 @@
 package io.verdict.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.broker.BrokerConfig;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.node.ComponentConfigs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No answer makes idempotent librdkafka lose a batch, or write it again under a new epoch. */
@@ -66,10 +72,63 @@ class IdempotentSequenceTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-producer-duplicates: a bounded table must forget some producers")
   void retryOfAForgottenProducerAmongManyIsWrittenOnce() {
     addOtherProducers();
     checkRetryAfterExpirationTime();
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-producer-duplicates: the partition has no trace of the original")
+  void retryOfAForgottenProducersDeletedBatchIsWrittenOnce() {
+    configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));
+    addOtherProducers();
+    checkRetryAfterExpirationTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1000", "-1"})
+  void newBatchOfAForgottenProducerIsWritten(String retentionMillis) {
+    configureTopic(Map.of("retention.ms", retentionMillis, "segment.bytes", "1024"));
+    writeBatchAndExpireProducer();
+
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(22);
+  }
+
+  /** The retry leaves its producer unknown, and librdkafka takes a sequence error as fatal. */
+  @Test
+  void newBatchBehindAForgottenProducersRetryIsRetriable() {
+    writeBatchAndExpireProducer();
+    List<Errors> errors = new ArrayList<>();
+    // Two batches of one request are in flight together, as pipelined ones are.
+    ProduceRequestData request = createProduce(0);
+    request
+        .topicData()
+        .iterator()
+        .next()
+        .setPartitionData(List.of(getPartitionData(request), getPartitionData(createProduce(1))));
+    client.connections.sendToNode(
+        getLeader().getNodeId(),
+        request,
+        (error, response) ->
+            ((ProduceResponse) requireNonNull(response))
+                .data()
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .forEach(partition -> errors.add(Errors.forCode(partition.errorCode()))));
+    scenario.waitUntil(ofSeconds(5), () -> !errors.isEmpty());
+
+    assertThat(errors).containsExactly(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(22);
+  }
+
+  private void writeBatchAndExpireProducer() {
+    addOtherProducers();
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    scenario.runFor(ofSeconds(150));
   }
 
   private void addOtherProducers() {
@@ -129,7 +188,7 @@ class IdempotentSequenceTest {
   @Test
   void refusesNullRecords() {
     var request = KafkaRequests.createProduce(null, PARTITION, MemoryRecords.EMPTY);
-    request.topicData().iterator().next().partitionData().get(0).setRecords(null);
+    getPartitionData(request).setRecords(null);
 
     assertThat(client.callNode(getLeader(), request)).isEqualTo(Errors.INVALID_RECORD);
     assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
@@ -179,6 +238,14 @@ class IdempotentSequenceTest {
   }
 
   private Errors sendBatch(SimulatedNode node, int sequence) {
+    return client.callNode(node, createProduce(sequence));
+  }
+
+  private static PartitionProduceData getPartitionData(ProduceRequestData request) {
+    return request.topicData().iterator().next().partitionData().get(0);
+  }
+
+  private ProduceRequestData createProduce(int sequence) {
     MemoryRecords records =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE,
@@ -186,7 +253,7 @@ class IdempotentSequenceTest {
             (short) 0,
             sequence,
             new SimpleRecord(1, new byte[2_000]));
-    return client.callNode(node, KafkaRequests.createProduce(null, PARTITION, records));
+    return KafkaRequests.createProduce(null, PARTITION, records);
   }
 
   /**

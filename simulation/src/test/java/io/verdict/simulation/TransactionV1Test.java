@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -24,6 +25,8 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No delayed request of librdkafka joins or ends a later transaction, and no answer is wrong. */
@@ -161,6 +164,45 @@ class TransactionV1Test {
     client.connections.closeConnections();
 
     assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortOfAnUnwrittenTransactionSucceedsAfterAnAddOnANewConnection(boolean addsOffsets) {
+    client.connections.closeConnections();
+    ApiMessage request =
+        addsOffsets ? epoch.createAddOffsets(GROUP_ID) : epoch.createAddPartition(PARTITION);
+    assertThat(callCoordinator(request)).isEqualTo(Errors.NONE);
+    client.connections.closeConnections();
+
+    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void abortFailsAfterADelayedRepetitionOfAnAddAndACommitWithALostResponse() {
+    client.connections.closeConnections();
+    AtomicInteger addCount = new AtomicInteger();
+    client.connections.requestDelay =
+        apiKey ->
+            apiKey == ApiKeys.ADD_PARTITIONS_TO_TXN && addCount.incrementAndGet() == 2
+                ? DELAY
+                : Duration.ZERO;
+    writeRecord();
+    commitTransaction();
+    client.connections.closeConnections();
+    scenario.runFor(DELAY);
+
+    assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  /** Both may have been in flight together, before a commit whose response was lost. */
+  @Test
+  void abortFailsAfterOneAddRequestOfEachKindOnANewConnection() {
+    client.connections.closeConnections();
+    client.callNode(getLeader(), epoch.createAddPartition(PARTITION));
+    client.callNode(getLeader(), epoch.createAddOffsets(GROUP_ID));
+
+    assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
   }
 
   @Test

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class IdempotentExpiration {
   /** Twice librdkafka's default delivery timeout, and five times that of the Java client. */
-  private static final long SHORT_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
+  static final long SHORT_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** The short idle time applies from half of the limit on idempotent producers. */
   private static final int SHORT_IDLE_LIMIT_DIVISOR = 4;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReader {
   private static final int MIN_DISK_READ_BYTES = 64 << 10;
   private static final int SCAN_READ_BYTES = 256 << 10;
+
+  /** Each search holds a Produce request. */
+  private static final int MAX_WAITING_WRITE_SEARCHES = 64;
 
   final CompactedReader compactedReader;
   final SearchQueue searches;
@@ -127,6 +131,67 @@ public final class PartitionReader {
                 .scanFrom(Math.max(offset, compactedLog.getEndOffset()));
           }
         };
+    readWritesFromTimestamp(timestamp, onWrites);
+  }
+
+  /**
+   * Finds a write with {@code maxTimestamp} that {@code predicate} accepts. It reads about {@code
+   * maxBytes}, from the first write that reaches this timestamp.
+   */
+  void findWriteByTimestamp(
+      long maxTimestamp,
+      int maxBytes,
+      Predicate<WriteEntry> predicate,
+      WriteFinder.Callback callback) {
+    if (maxTimestamp > partition.getState().getMaxTimestamp()
+        || partition.getFirstWriteOffset() >= partition.getState().getNextOffset()) {
+      callback.onResult(null, /* isComplete= */ true);
+    } else if (searches.getWaitingCount() >= MAX_WAITING_WRITE_SEARCHES) {
+      callback.onResult(null, /* isComplete= */ false);
+    } else {
+      searches.addSearch(
+          onEnd -> {
+            WriteFinder.Callback onResult =
+                (write, isComplete) -> {
+                  onEnd.run();
+                  callback.onResult(write, isComplete);
+                };
+            readWritesFromTimestamp(
+                maxTimestamp, writes -> searchWrites(writes, maxBytes, predicate, onResult));
+          });
+    }
+  }
+
+  private void searchWrites(
+      @Nullable List<WriteEntry> writes,
+      long maxBytes,
+      Predicate<WriteEntry> predicate,
+      WriteFinder.Callback callback) {
+    if (writes == null || writes.isEmpty()) {
+      callback.onResult(null, /* isComplete= */ writes != null);
+      return;
+    }
+    WriteEntry match = writes.stream().filter(predicate).findFirst().orElse(null);
+    long remainingBytes = maxBytes - writes.stream().mapToLong(WriteEntry::getBatchSize).sum();
+    long nextOffset = skipGap(writes.get(writes.size() - 1).getEndOffset());
+    if (match != null
+        || remainingBytes <= 0
+        || nextOffset >= partition.getState().getNextOffset()) {
+      callback.onResult(match, /* isComplete= */ true);
+    } else {
+      readWrites(
+          nextOffset,
+          SCAN_READ_BYTES,
+          next -> searchWrites(next, remainingBytes, predicate, callback));
+    }
+  }
+
+  private void readWritesFromTimestamp(
+      long timestamp, Consumer<@Nullable List<WriteEntry>> onWrites) {
+    if (partition.isDeleted()) {
+      onWrites.accept(null);
+      return;
+    }
     replica
         .getLogReader()
         .readEntriesFromTimestamp(

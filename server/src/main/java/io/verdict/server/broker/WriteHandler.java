@@ -9,6 +9,7 @@ import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
@@ -33,6 +34,7 @@ public final class WriteHandler {
   private static final int MAX_KAFKA_TRANSACTION_SEQUENCE = 1 << 30;
   private static final long NO_PRODUCER_ID = -1;
 
+  private final Clock clock;
   private final ClusterView cluster;
   private final EnumCounter<ErrorCode> results;
   private final ProducerRegistry producers;
@@ -40,6 +42,7 @@ public final class WriteHandler {
 
   WriteHandler(
       LoopContext context, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
+    this.clock = context.loop();
     this.cluster = context.cluster();
     this.results = context.metrics().writeResults();
     this.producers = producers;
@@ -57,7 +60,21 @@ public final class WriteHandler {
       int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
     Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
-    if (partition == null) {
+    if (partition != null) {
+      DuplicateWrites.answerForgottenDuplicate(
+          partition,
+          batch,
+          clock.getWallClockMillis(),
+          callback,
+          () -> routeKafkaBatch(groupId, batch, rules, callback));
+    }
+  }
+
+  private void routeKafkaBatch(
+      int groupId, byte[] batch, SequenceRules rules, WriteCallback callback) {
+    Partition partition = partitions.get(groupId);
+    if (partition == null || !partition.isLeader()) {
+      callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
       return;
     }
     ByteBuffer header = ByteBuffer.wrap(batch);

@@ -37,6 +37,7 @@ final class BatchPipelines implements ConnectionAttachment {
     private final BatchSequence sequence;
     private @Nullable Batch predecessor;
     private boolean isInDoubt = true;
+    private boolean isStored;
 
     private Batch(PipelineKey key, BatchSequence sequence) {
       this.key = key;
@@ -47,8 +48,15 @@ final class BatchPipelines implements ConnectionAttachment {
       return predecessor != null && predecessor.isInDoubt;
     }
 
+    /**
+     * Returns whether a gap may be due to a predecessor that was in doubt at this batch's arrival.
+     */
+    boolean mayHaveOvertakenPredecessor() {
+      return predecessor != null && (predecessor.isInDoubt || predecessor.isStored);
+    }
+
     void recordResult(Errors error) {
-      boolean isStored = error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER;
+      isStored = error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER;
       isInDoubt =
           !isStored && (error.exception() instanceof RetriableException || hasPredecessorInDoubt());
       predecessor = null;

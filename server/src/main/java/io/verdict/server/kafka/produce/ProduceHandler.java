@@ -175,7 +175,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       return result;
     }
     Result answer =
-        result.isGap() && batch.hasPredecessorInDoubt()
+        result.isGap() && batch.mayHaveOvertakenPredecessor()
             ? new Result(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch must be retried first")
             : result;
     batch.recordResult(answer.error());

@@ -13,6 +13,8 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -56,6 +58,12 @@ final class TransactionV1Handler {
 
     /** The binding of the last transaction whose commit this connection has reported. */
     @Nullable Binding committed;
+
+    /**
+     * The transaction that the last add request of each API found not to have begun. The client has
+     * one request of each in flight, so only the next one of the same API follows that response.
+     */
+    final Map<ApiKeys, TransactionId> lastAddIds = new EnumMap<>(ApiKeys.class);
   }
 
   TransactionV1Handler(KafkaLoop loop) {
@@ -81,8 +89,8 @@ final class TransactionV1Handler {
   }
 
   /**
-   * Succeeds even if the transaction cannot commit: after a refusal, librdkafka would abort without
-   * a request, and keep its epoch.
+   * Succeeds even if the transaction cannot commit: after a permanent refusal, librdkafka would
+   * abort without a request, and keep its epoch.
    */
   private void bindTransaction(
       KafkaRequest request, String transactionalId, long kafkaProducerId, Consumer<Errors> reply) {
@@ -113,22 +121,29 @@ final class TransactionV1Handler {
    * An application can commit although its offsets were not written. Such a transaction must not
    * count as unused, or the next one would get its sequence, and with it its delayed commit.
    *
-   * <p>An add request that follows the previous commit on its connection is no delayed copy.
-   * Logging that lets the client abort on another connection before it has written anything.
+   * <p>An add request is no delayed copy if it follows a response that was sent after the previous
+   * commit: that commit's own, or a refusal that makes the client repeat the request. Logging that
+   * lets the client abort on another connection before it has written anything.
    */
   private void registerTransaction(
       KafkaRequest request,
       long kafkaProducerId,
       CurrentTransaction current,
       Consumer<Errors> reply) {
-    Binding committed = getState(request).committed;
+    ConnectionState state = getState(request);
+    TransactionId id = getTransactionId(kafkaProducerId, current);
+    TransactionId lastAddId = state.lastAddIds.put(request.getHeader().apiKey(), id);
+    Binding committed = state.committed;
     boolean hasBegun =
-        committed != null
-            && committed.kafkaProducerId() == kafkaProducerId
-            && committed.transaction().sequence() + 1 == current.sequence();
+        id.equals(lastAddId)
+            || (committed != null
+                && committed.kafkaProducerId() == kafkaProducerId
+                && committed.transaction().sequence() + 1 == current.sequence());
+    Errors result =
+        hasBegun || current.sequence() == 0 ? Errors.NONE : Errors.CONCURRENT_TRANSACTIONS;
     var registration =
         new TransactionRegistration(
-            getTransactionId(kafkaProducerId, current),
+            id,
             /* hasWrites= */ false,
             new int[0],
             KafkaProducerId.decodeId(kafkaProducerId).getTimeoutMillis(),
@@ -140,14 +155,14 @@ final class TransactionV1Handler {
               reply.accept(
                   error == ErrorCode.NO_QUORUM || error == ErrorCode.DISK_FULL
                       ? Errors.COORDINATOR_NOT_AVAILABLE
-                      : Errors.NONE));
+                      : result));
       return;
     }
     if (hasBegun) {
       // No outcome depends on this record, so the client does not wait for it.
       loop.shards.registerTransaction(registration, error -> {});
     }
-    reply.accept(Errors.NONE);
+    reply.accept(result);
   }
 
   void endTransaction(KafkaRequest request, EndTxnRequestData data) {
