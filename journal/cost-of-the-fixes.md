@@ -1,6 +1,6 @@
 # What the fixes of 0.3.0 cost
 
-Against release 0.2.0 (d2e96af), a checkout takes 2 to 3% more server CPU, and its p50 is 1 to 2 ms higher. A stock producer's transaction takes 14% more server CPU,
+Against release 0.2.0 (d2e96af), a checkout takes 2 to 8% more server CPU, and its p50 is up to 2 ms higher. A stock producer's transaction takes 14 to 15% more server CPU,
 and 5% fewer commit per second. These compare medians of three runs. Nothing was profiled, so no cost is attributed to a particular fix.
 
 Each comparison ran on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC), 128 GiB and JDK 17, whose host has other tenants. All nodes and the load shared it.
@@ -23,6 +23,14 @@ scripts/summarize-benchmark compact workloads/checkout --set 'rate=0s:200,8s:150
 | 3 | 845f518 | 39,548 | 20 | 146 | 273 | 410 | 391 µs | 2.6 s |
 
 No call failed, was refused or returned `UNKNOWN`. The median p99 rose from 107 to 146, but the ranges overlap, as do those of the CPU time.
+
+A later comparison ran it at 66fc935, where the median CPU time rose by 8%. No call failed, was refused or returned `UNKNOWN`.
+
+| Run | d2e96af: p50 / p99 | Server CPU each | vCPU wait | 66fc935: p50 / p99 | Server CPU each | vCPU wait |
+|---|---|---|---|---|---|---|
+| 1 | 23 / 61 | 361 µs | 94.7 s | 20 / 78 | 394 µs | 4.1 s |
+| 2 | 17.3 / 78 | 379 µs | 10.9 s | 19.9 / 131 | 395 µs | 7.6 s |
+| 3 | 19.9 / 176 | 365 µs | 4.7 s | 21 / 89 | 377 µs | 41.7 s |
 
 An earlier comparison ran the same command with only the fixes up to 841bfc5. Its median p99 fell from 112 to 102.
 
@@ -48,7 +56,13 @@ scripts/summarize-benchmark compact workloads/checkout-serial --driver kafka_pro
 | 3 | 845f518 | 5,115 | 116 | 139 | 161 | 192 | 1,880 µs | 3,785 |
 
 No call failed, was refused or returned `UNKNOWN`. In rate, p50, p99, CPU time and the cold start, every run of 845f518 is worse than every run of d2e96af.
-The slowest run also had the longest vCPU wait.
+The slowest run also had the longest vCPU wait. The later comparison agrees:
+
+| Run | d2e96af: commits/s | p50 / p99 | Server CPU each | 66fc935: commits/s | p50 / p99 | Server CPU each |
+|---|---|---|---|---|---|---|
+| 1 | 5,182 | 114 / 148 | 1,610 µs | 5,060 | 117 / 153 | 1,869 µs |
+| 2 | 5,293 | 112 / 130 | 1,641 µs | 4,989 | 119 / 154 | 1,899 µs |
+| 3 | 5,321 | 112 / 132 | 1,668 µs | 5,014 | 118 / 149 | 1,895 µs |
 
 ## Elections with too little CPU
 

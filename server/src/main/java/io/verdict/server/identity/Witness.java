@@ -115,7 +115,10 @@ public final class Witness implements PositionWitness {
 
   static void answerQuery(Connection connection, DataDirectory directory, WitnessStore store) {
     sendRestoreNotice(connection, directory, store);
-    List<Long> excludedIds = directory.listExcludedRuns();
+    List<Long> excludedIds = new ArrayList<>(directory.listExcludedRuns());
+    if (store.getEvidence(getNode(connection)) == null) {
+      excludedIds.addAll(store.listFormerRuns());
+    }
     if (!excludedIds.isEmpty() && connection.supportsVersion(Versions.V3)) {
       connection.send(new ExcludeRuns(excludedIds));
     }

@@ -2,10 +2,13 @@ package io.verdict.server.identity;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.message.NodeMessage.Evidence;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.runtime.Disk;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,16 +30,21 @@ public final class WitnessStore {
   /** Not stored, since an old copy of this store would take a current directory for replaced. */
   private final Set<Integer> witnessedNodeIds = new TreeSet<>();
 
+  private volatile Location location;
+  private @Nullable Location storedLocation;
   private boolean dirty;
 
   record Contents(
       Map<Long, Evidence> evidenceByDirectoryId, Map<Integer, Address> addressByNodeId) {}
 
-  public WitnessStore(Disk disk) throws IOException {
+  public WitnessStore(Disk disk, Address address, List<Controller> controllers) throws IOException {
     this.disk = disk;
     Contents contents = readContents(disk);
     evidenceByDirectoryId.putAll(contents.evidenceByDirectoryId());
     addressByNodeId.putAll(contents.addressByNodeId());
+    storedLocation = Location.FILE.readRecord(disk);
+    location = Location.deriveLocation(storedLocation, address, controllers, contents);
+    dirty = !location.equals(storedLocation);
   }
 
   static Contents readContents(Disk disk) throws IOException {
@@ -64,12 +72,32 @@ public final class WitnessStore {
 
   /** Returns the nodes that exchanged positions with this one, and so are its witnesses too. */
   synchronized Map<Integer, Address> getAddresses() {
-    return new TreeMap<>(addressByNodeId);
+    Map<Integer, Address> addresses = new TreeMap<>(addressByNodeId);
+    addresses.entrySet().removeAll(location.formerAddresses().entrySet());
+    return addresses;
+  }
+
+  /** Returns whether the cluster from which this one was cloned may run at a broker's address. */
+  public boolean isFormerRegistration(BrokerMetadata broker) {
+    return location.isFormerRegistration(broker);
+  }
+
+  /** Returns the runs that an empty node, which knows no former address, must not contact. */
+  List<Long> listFormerRuns() {
+    Location current = location;
+    return current.isInferred() || current.formerAddresses().isEmpty()
+        ? List.of()
+        : current.formerIncarnationIds();
   }
 
   synchronized void recordAddress(int nodeId, Address address) {
     witnessedNodeIds.add(nodeId);
     dirty |= !address.equals(addressByNodeId.put(nodeId, address));
+    // No node of the original cluster knows a clone's address, so this one has kept its own.
+    if (address.equals(location.formerAddresses().get(nodeId))) {
+      location = location.removeFormerAddress(nodeId);
+      dirty = true;
+    }
   }
 
   /** Stops querying {@code nodeId} at start. Its evidence is kept, in case its disk returns. */
@@ -134,14 +162,21 @@ public final class WitnessStore {
   /** Writes the file if anything changed. It blocks, and one thread at a time calls it. */
   void saveChanges() throws IOException {
     Contents contents;
+    Location current;
     synchronized (this) {
       if (!dirty) {
         return;
       }
       dirty = false;
-      contents = new Contents(new TreeMap<>(evidenceByDirectoryId), getAddresses());
+      contents = new Contents(new TreeMap<>(evidenceByDirectoryId), new TreeMap<>(addressByNodeId));
+      current = location;
     }
     try {
+      // With the previous location, a restart would take the new addresses for former ones.
+      if (!current.equals(storedLocation)) {
+        Location.FILE.writeRecord(disk, current);
+        storedLocation = current;
+      }
       FILE.writeRecord(disk, contents);
     } catch (Disk.DiskFullException exception) {
       synchronized (this) {

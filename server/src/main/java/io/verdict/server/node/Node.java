@@ -102,7 +102,8 @@ public final class Node {
             () ->
                 NodeStorage.open(
                     environment.disk(), environment.workers(), loops, components.storage()));
-    witnesses = new WitnessStore(environment.disk());
+    witnesses =
+        new WitnessStore(environment.disk(), config.advertisedListener(), config.controllers());
     identityWorker = environment.workers().createWorker("identity");
     brokerNode = new BrokerNode(loops.size(), components.broker(), environment.workers());
     kafkaNode = new KafkaNode(loops.size(), Runtime.getRuntime().maxMemory() / 8);
@@ -142,9 +143,12 @@ public final class Node {
     return directory.getStorage();
   }
 
-  /** The original cluster may still run at the addresses that a backup has registered. */
+  /**
+   * The original cluster may still run at the addresses that a backup or a clone has registered.
+   */
   boolean isBrokerExcluded(BrokerMetadata registered) {
-    return directory.isExcludedRun(registered.incarnationId());
+    return directory.isExcludedRun(registered.incarnationId())
+        || witnesses.isFormerRegistration(registered);
   }
 
   /** Records that the process is about to exit. It blocks. */

@@ -1,0 +1,88 @@
+package io.verdict.server.identity;
+
+import io.verdict.protocol.codec.Codec;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The addresses with which a data directory was last started. If its own and every controller's
+ * have changed, it may be a clone, and the original cluster may still run at the addresses that it
+ * remembers. It contacts none of them until that node has connected and reported that address.
+ *
+ * @param formerControllers the controllers before the last such change
+ * @param formerAddresses the addresses not to contact, by node id
+ * @param formerIncarnationIds the other nodes' last known runs before that change
+ * @param isInferred whether the previous start recorded no location, so the addresses may only be
+ *     spelled differently
+ */
+record Location(
+    Address address,
+    List<Controller> controllers,
+    List<Controller> formerControllers,
+    Map<Integer, Address> formerAddresses,
+    List<Long> formerIncarnationIds,
+    boolean isInferred) {
+  static final RecordFile<Location> FILE = new RecordFile<>("location", Codec.of(Location.class));
+
+  static Location deriveLocation(
+      @Nullable Location previous,
+      Address address,
+      List<Controller> controllers,
+      WitnessStore.Contents witnessed) {
+    Map<Integer, Address> addresses = new TreeMap<>(witnessed.addressByNodeId());
+    List<Long> incarnationIds =
+        witnessed.evidenceByDirectoryId().values().stream()
+            .map(evidence -> evidence.incarnationId())
+            .toList();
+    if (previous == null) {
+      boolean knowsController =
+          controllers.stream()
+              .anyMatch(node -> node.address().equals(addresses.get(node.nodeId())));
+      return new Location(
+          address,
+          controllers,
+          List.of(),
+          knowsController ? Map.of() : addresses,
+          incarnationIds,
+          true);
+    }
+    if (address.equals(previous.address)
+        || !Collections.disjoint(controllers, previous.controllers)) {
+      return new Location(
+          address,
+          controllers,
+          previous.formerControllers,
+          previous.formerAddresses,
+          previous.formerIncarnationIds,
+          previous.isInferred);
+    }
+    if (!Collections.disjoint(controllers, previous.formerControllers)) {
+      // Two nodes that return to their former addresses must not wait for each other.
+      addresses.entrySet().removeAll(previous.formerAddresses.entrySet());
+    }
+    return new Location(
+        address, controllers, previous.controllers, addresses, incarnationIds, false);
+  }
+
+  boolean isFormerRegistration(BrokerMetadata broker) {
+    long run = NodeIdentity.invalidateIncarnationId(broker.incarnationId());
+    return broker.address().equals(formerAddresses.get(broker.nodeId()))
+        && (!isInferred
+            || formerIncarnationIds.stream()
+                .anyMatch(id -> NodeIdentity.invalidateIncarnationId(id) == run));
+  }
+
+  Location removeFormerAddress(int nodeId) {
+    Map<Integer, Address> addresses = new TreeMap<>(formerAddresses);
+    addresses.remove(nodeId);
+    return new Location(
+        address, controllers, formerControllers, addresses, formerIncarnationIds, isInferred);
+  }
+}
