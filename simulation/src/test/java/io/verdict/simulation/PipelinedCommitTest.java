@@ -26,6 +26,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
@@ -131,21 +132,9 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     InitProducerIdResponseData producer = other.initializeProducer("id");
     SimulatedSocket socket = connectToCoordinator("apache-kafka-java");
     errors.clear();
-    var topic =
-        new TxnOffsetCommitRequestTopic()
-            .setName(Topics.PERMANENT.get(0))
-            .setPartitions(List.of(new TxnOffsetCommitRequestPartition()));
 
     for (int step = 0; step < 30; step++) {
-      other.callCoordinator(
-          CoordinatorType.GROUP,
-          GROUP_ID,
-          new TxnOffsetCommitRequestData()
-              .setGroupId(GROUP_ID)
-              .setTransactionalId("id")
-              .setProducerId(producer.producerId())
-              .setProducerEpoch(producer.producerEpoch())
-              .setTopics(List.of(topic)));
+      sendTransactionalOffset(other, producer, 0);
       assertThat(other.endTransaction("id", producer, isCommit)).isEqualTo(Errors.NONE);
       producer.setProducerEpoch((short) (producer.producerEpoch() + 1));
       if (step == 3) {
@@ -184,6 +173,56 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(other)).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, 3", "true, false, 3", "false, true, 2", "false, false, 2"})
+  void retriedCommitKeepsTheOffsetOfALaterTransaction(
+      boolean isCommit, boolean isPendingAtRetry, long expectedOffset) {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    InitProducerIdResponseData producer = other.initializeProducer("id");
+    SimulatedSocket socket = connectToCoordinator("librdkafka");
+    commitOffset(other);
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+    scenario.runFor(Duration.ofMillis(100));
+    sendTransactionalOffset(other, producer, 3);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    if (isPendingAtRetry) {
+      sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(other.endTransaction("id", producer, isCommit)).isEqualTo(Errors.NONE);
+    if (!isPendingAtRetry) {
+      sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+    }
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(expectedOffset);
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(other)).as("after a new call").isEqualTo(2);
+  }
+
+  @Test
+  void retriedCommitKeepsALaterCommitOfItsConnection() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    InitProducerIdResponseData producer = other.initializeProducer("id");
+    SimulatedSocket socket = connectToCoordinator("librdkafka");
+    commitOffset(other);
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+    scenario.runFor(Duration.ofMillis(100));
+    sendTransactionalOffset(other, producer, 3);
+    other.endTransaction("id", producer, /* isCommit= */ false);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 4));
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(4);
+  }
+
   @Override
   public void onFrame(ByteBuffer frame) {
     errors.add(
@@ -192,6 +231,11 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
 
   @Override
   public void onClose() {}
+
+  private Errors awaitLastError() {
+    scenario.waitUntil(Duration.ofSeconds(10), pendingHeaders::isEmpty);
+    return errors.get(errors.size() - 1);
+  }
 
   private SimulatedSocket connectToCoordinator(String softwareName) {
     int groupId = OffsetsTopic.findPartition(scenario.cluster.getMetadata(), GROUP_ID);
@@ -217,6 +261,24 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     pendingHeaders.add(header);
     socket.sendFrame(
         RequestUtils.serialize(header.data(), header.headerVersion(), request, version));
+  }
+
+  private static void sendTransactionalOffset(
+      BlockingKafkaClient client, InitProducerIdResponseData producer, long offset) {
+    var topic =
+        new TxnOffsetCommitRequestTopic()
+            .setName(Topics.PERMANENT.get(0))
+            .setPartitions(
+                List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
+    client.callCoordinator(
+        CoordinatorType.GROUP,
+        GROUP_ID,
+        new TxnOffsetCommitRequestData()
+            .setGroupId(GROUP_ID)
+            .setTransactionalId("id")
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.producerEpoch())
+            .setTopics(List.of(topic)));
   }
 
   private static long fetchOffset(BlockingKafkaClient client) {

@@ -56,6 +56,11 @@ public record NodeTiming(Timing timing) {
     return 4 * getCloseWaitNanos();
   }
 
+  /** Returns how long after a refusal an equal offset commit counts as the client's retry. */
+  public long getCommitRetryTimeoutNanos() {
+    return 6 * getCloseWaitNanos();
+  }
+
   /** Returns how long a broker waits for a coordinator's list of groups, through a failover. */
   public long getGroupQueryTimeoutNanos() {
     return 4 * timing.getDurableResponseNanos();

@@ -126,7 +126,7 @@ final class AdminHandler {
       new OffsetChange<>(
               loop,
               request,
-              OffsetChange.Kind.DELETION,
+              /* commit= */ null,
               name,
               collector.addPart(error -> createDeletionError(name, error.error())),
               coordinator -> groups -> groups.deleteGroups(client, List.of(name)))

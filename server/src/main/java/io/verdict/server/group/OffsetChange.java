@@ -9,23 +9,19 @@ import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request that commits or deletes offsets outside a transaction. It overwrites no change that
  * may have been made after the request was sent.
  */
 final class OffsetChange<T> {
-  enum Kind {
-    /** Every client repeats it after a retriable error. */
-    MEMBER_COMMIT,
-    NON_MEMBER_COMMIT,
-    DELETION
-  }
-
   private final GroupLoop loop;
+  private final @Nullable OffsetCommitRequestData commit;
   private final boolean isCommit;
   private final String consumerGroupId;
   private final Reply<T> reply;
@@ -35,35 +31,49 @@ final class OffsetChange<T> {
   private final RequestOrder initialOrder;
   private final RequestOrder orderIfOpen;
   private final long earliestSendNanos;
-  private final long arrivalNanos;
+  private final boolean isRetriedInBackground;
+  private final RefusedCommits refusedCommits;
+  private final RefusedCommits.Attempt attempt;
 
-  /** The coordinator's loop sets it. */
+  /** The coordinator's loop sets this and {@link #needsWait}. */
+  private volatile boolean hasConflict;
+
   private volatile boolean needsWait;
 
+  /** For a deletion, {@code commit} is null. */
   OffsetChange(
       GroupLoop loop,
       KafkaRequest request,
-      Kind kind,
+      @Nullable OffsetCommitRequestData commit,
       String consumerGroupId,
       Reply<T> reply,
       Function<PartitionCoordinator, WriteOperation<T>> operation) {
     this.loop = loop;
-    this.isCommit = kind != Kind.DELETION;
+    this.commit = commit;
+    this.isCommit = commit != null;
     this.consumerGroupId = consumerGroupId;
     this.reply = reply;
     this.operation = operation;
     sendTime = request.getConnection().getSendTime();
     timing = new NodeTiming(loop.getContext().cluster().getTiming());
     boolean isJavaClient = request.getConnection().isJavaClient();
+    // Every client repeats a member's commit after a retriable error.
     orderIfOpen =
-        kind == Kind.MEMBER_COMMIT || isJavaClient
+        (commit != null && commit.generationIdOrMemberEpoch() >= 0) || isJavaClient
             ? sendTime.getProvenOrder(Bound::monotonicNanos)
             : sendTime.getArrivalOrder(Bound::monotonicNanos);
     // The Java admin client never pipelines.
     initialOrder =
         isJavaClient && !isCommit ? orderIfOpen : sendTime.getSettledOrder(Bound::monotonicNanos);
-    earliestSendNanos = sendTime.pollEarliestSendNanos();
-    arrivalNanos = sendTime.getArrivalNanos();
+    isRetriedInBackground = isCommit && request.getConnection().isLibrdkafka();
+    refusedCommits =
+        request.getConnection().getAttachment(RefusedCommits.class, RefusedCommits::new);
+    attempt =
+        commit == null
+            ? new RefusedCommits.Attempt(1, sendTime.getArrivalNanos())
+            : refusedCommits.identifyAttempt(commit, sendTime.getArrivalNanos());
+    // The connection's bounds do not apply to an earlier attempt.
+    earliestSendNanos = attempt.number() > 1 ? Long.MIN_VALUE : sendTime.pollEarliestSendNanos();
   }
 
   /** Unless {@code refusal}, the result of validation, is NONE, it is the response. */
@@ -72,8 +82,9 @@ final class OffsetChange<T> {
   }
 
   private void startAttempt(Errors refusal, boolean hasWaited) {
-    long ageNanos = loop.getContext().loop().getMonotonicNanos() - arrivalNanos;
+    long ageNanos = loop.getContext().loop().getMonotonicNanos() - sendTime.getArrivalNanos();
     boolean mayAwaitLaterCommit = isCommit && ageNanos < timing.getContendedCommitTimeoutNanos();
+    hasConflict = false;
     needsWait = false;
     loop.callCoordinator(
         refusal,
@@ -96,9 +107,13 @@ final class OffsetChange<T> {
     if (needsWait) {
       sendTime.awaitClose(
           () -> startAttempt(Errors.NONE, /* hasWaited= */ true), () -> reply.sendResult(result));
-    } else {
-      reply.sendResult(result);
+      return;
     }
+    if (hasConflict && isRetriedInBackground && commit != null) {
+      long nowNanos = loop.getContext().loop().getMonotonicNanos();
+      refusedCommits.recordRefusal(commit, attempt, nowNanos + timing.getCommitRetryTimeoutNanos());
+    }
+    reply.sendResult(result);
   }
 
   /** Omits the superseded offsets, and lets the others supersede waiting commits. */
@@ -109,14 +124,22 @@ final class OffsetChange<T> {
     var remaining =
         new CoordinatorResult<>(
             changes.records().stream()
-                .filter(record -> !contention.isSuperseded(record, arrivalNanos))
+                .filter(
+                    record ->
+                        !contention.isSuperseded(
+                            record, orderIfOpen.sessionId(), attempt.firstArrivalNanos()))
                 .toList(),
             changes.response(),
             appendFuture,
             changes.replayRecords(),
             changes.isAtomic());
     appendFuture.thenRun(
-        () -> contention.trackCommit(GroupConflicts.listOffsetKeys(remaining), earliestSendNanos));
+        () ->
+            contention.trackCommit(
+                GroupConflicts.listOffsetKeys(remaining),
+                orderIfOpen.sessionId(),
+                attempt.firstArrivalNanos(),
+                earliestSendNanos));
     return remaining;
   }
 
@@ -134,19 +157,28 @@ final class OffsetChange<T> {
     List<?> keys = GroupConflicts.listOffsetKeys(changes);
     RequestOrder order = hasWaited ? orderIfOpen : initialOrder;
     boolean isReserved = !hasWaited && contention.isReservedByOtherSession(keys, order.sessionId());
-    if (!isReserved && conflicts.tryAdmitChanges(keys, order)) {
+    // A write behind that of a pending transaction would prevail even if the transaction commits.
+    boolean hasLaterPendingWrite =
+        isCommit
+            && (hasWaited || attempt.number() > 1)
+            && contention.hasPendingWrite(keys, attempt.firstArrivalNanos());
+    if (!isReserved && !hasLaterPendingWrite && conflicts.tryAdmitChanges(keys, order)) {
       return changes;
     }
     boolean awaitsLaterCommit =
         mayAwaitLaterCommit
-            && conflicts.hasOnlyRecurringConflicts(
-                keys, order, timing.getContendedCommitIntervalNanos());
-    needsWait = awaitsLaterCommit || (!hasWaited && !conflicts.hasConflict(keys, orderIfOpen));
-    if (needsWait) {
+            && (hasLaterPendingWrite
+                || conflicts.hasOnlyRecurringConflicts(
+                    keys, order, timing.getContendedCommitIntervalNanos()));
+    hasConflict = true;
+    needsWait =
+        awaitsLaterCommit
+            || (!hasWaited && !hasLaterPendingWrite && !conflicts.hasConflict(keys, orderIfOpen));
+    if (needsWait || isRetriedInBackground) {
       contention.startTracking();
-      if (!awaitsLaterCommit && !isReserved && isCommit) {
-        contention.reserveOffsets(keys, order.sessionId());
-      }
+    }
+    if (needsWait && !awaitsLaterCommit && !isReserved && isCommit) {
+      contention.reserveOffsets(keys, order.sessionId());
     }
     throw new GroupConflicts.ConflictException();
   }

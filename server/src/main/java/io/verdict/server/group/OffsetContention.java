@@ -6,6 +6,8 @@ import io.verdict.protocol.transaction.TransactionId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 
 /**
@@ -13,10 +15,12 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
  * offsets. It must not overwrite their commits, so it either reserves the offsets for the wait, or
  * is superseded: ordered directly before a commit that was sent after its own arrival.
  *
- * <p>The maps' keys are hashes of offset keys. A missing entry only causes a retriable refusal.
+ * <p>The maps' keys are hashes of offset keys. A missing entry supersedes nothing.
  */
 final class OffsetContention {
   private record Reservation(long sessionId, long deadlineNanos) {}
+
+  private record Arrival(long sessionId, long timeNanos) {}
 
   private record TransactionalWrite(TransactionId transactionId, long keyHash) {}
 
@@ -28,19 +32,23 @@ final class OffsetContention {
   /** A lower bound of the send time of a commit that has taken effect. */
   private final Map<Long, Long> commitSendNanos = new LinkedHashMap<>();
 
+  private final Map<Long, Arrival> latestArrivals = new LinkedHashMap<>();
   private final Map<TransactionalWrite, Long> pendingWriteNanos = new LinkedHashMap<>();
   private long trackingDeadlineNanos = Long.MIN_VALUE;
 
   OffsetContention(Clock clock, NodeTiming timing, long heapLimitBytes) {
     this.clock = clock;
     this.timing = timing;
-    // Together, the maps take less heap than the tracked conflicts.
+    // Together, the maps take about as much heap as the tracked conflicts.
     this.maxEntryCount = GroupConflicts.getMaxResourceCount(heapLimitBytes) / 4;
   }
 
-  /** Must be called before each wait. Without waiting commits, this class stores nothing. */
+  /** Must be called before each wait or retry. Without those, this class stores nothing. */
   void startTracking() {
-    trackingDeadlineNanos = clock.getMonotonicNanos() + timing.getContendedCommitTimeoutNanos();
+    trackingDeadlineNanos =
+        clock.getMonotonicNanos()
+            + timing.getCommitRetryTimeoutNanos()
+            + timing.getContendedCommitTimeoutNanos();
   }
 
   /** Makes other sessions' changes of {@code keys} wait, and so follow this session's. */
@@ -61,16 +69,36 @@ final class OffsetContention {
                         && reservation.deadlineNanos() > clock.getMonotonicNanos());
   }
 
-  boolean isSuperseded(CoordinatorRecord record, long arrivalNanos) {
-    return isTracking()
-        && commitSendNanos.getOrDefault(GroupConflicts.hashResource(record.key()), Long.MIN_VALUE)
-            > arrivalNanos;
+  /** Within one session, the order of arrival is the order of sending. */
+  boolean isSuperseded(CoordinatorRecord record, long sessionId, long arrivalNanos) {
+    if (!isTracking()) {
+      return false;
+    }
+    long keyHash = GroupConflicts.hashResource(record.key());
+    Arrival latest = latestArrivals.get(keyHash);
+    return commitSendNanos.getOrDefault(keyHash, Long.MIN_VALUE) > arrivalNanos
+        || (latest != null && latest.sessionId() == sessionId && latest.timeNanos() > arrivalNanos);
+  }
+
+  /** Returns whether an undecided transaction wrote one of {@code keys} after {@code timeNanos}. */
+  boolean hasPendingWrite(List<?> keys, long timeNanos) {
+    Set<Long> keyHashes =
+        keys.stream().map(GroupConflicts::hashResource).collect(Collectors.toSet());
+    return pendingWriteNanos.entrySet().stream()
+        .anyMatch(
+            write -> write.getValue() > timeNanos && keyHashes.contains(write.getKey().keyHash()));
   }
 
   /** Requires that the commit is durable. */
-  void trackCommit(List<?> keys, long earliestSendNanos) {
-    if (isTracking()) {
-      keys.forEach(key -> recordSendTime(GroupConflicts.hashResource(key), earliestSendNanos));
+  void trackCommit(List<?> keys, long sessionId, long arrivalNanos, long earliestSendNanos) {
+    if (!isTracking()) {
+      return;
+    }
+    Arrival arrival = new Arrival(sessionId, arrivalNanos);
+    for (Object key : keys) {
+      long keyHash = GroupConflicts.hashResource(key);
+      putEntry(latestArrivals, keyHash, arrival);
+      recordSendTime(keyHash, earliestSendNanos);
     }
   }
 
@@ -103,6 +131,7 @@ final class OffsetContention {
     if (!isTracking()) {
       reservations.clear();
       commitSendNanos.clear();
+      latestArrivals.clear();
       pendingWriteNanos.clear();
     }
   }

@@ -67,9 +67,7 @@ final class OffsetHandler {
     new OffsetChange<>(
             loop,
             request,
-            data.generationIdOrMemberEpoch() >= 0
-                ? OffsetChange.Kind.MEMBER_COMMIT
-                : OffsetChange.Kind.NON_MEMBER_COMMIT,
+            data,
             data.groupId(),
             reply,
             coordinator ->
@@ -260,7 +258,7 @@ final class OffsetHandler {
     new OffsetChange<>(
             loop,
             request,
-            OffsetChange.Kind.DELETION,
+            /* commit= */ null,
             data.groupId(),
             reply,
             coordinator -> groups -> groups.deleteOffsets(client, data))

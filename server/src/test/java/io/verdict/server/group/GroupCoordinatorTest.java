@@ -233,6 +233,15 @@ class GroupCoordinatorTest {
 
   /** A proxy may have held both the connection and its first request for any time. */
   @Test
+  void keepsReadingBehindACommit() {
+    fixture.commitOffset(1);
+    fixture.pipelinedCopyCount = 500;
+    fixture.commitOffset(2);
+
+    assertThat(fixture.hasSuspendedReading).isFalse();
+  }
+
+  @Test
   void refusesAFirstRequestThatMayPrecedeALaterJoin() {
     sendHeartbeat(createJoin("member").setSubscribedTopicNames(List.of(TOPIC)));
     fixture.simulator.runFor(Duration.ofSeconds(1));

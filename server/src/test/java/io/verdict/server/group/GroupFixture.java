@@ -85,6 +85,8 @@ final class GroupFixture {
   final EventLoop clientLoop;
   String clientSoftwareName = "";
   int correlationId = 1;
+  int pipelinedCopyCount = 1;
+  boolean hasSuspendedReading;
   private final SimulatedProcess[] processes = new SimulatedProcess[NODE_COUNT];
   private final SimulatedDisk[] disks = new SimulatedDisk[NODE_COUNT];
   private final Node[] nodes = new Node[NODE_COUNT];
@@ -240,7 +242,9 @@ final class GroupFixture {
           @Override
           public void sendResponse(ByteBuffer response) {
             if (response.getInt(response.position()) != header.correlationId()) {
-              loop.schedule(1, () -> connection.join().receiveRequest(frame.duplicate()));
+              for (int index = 0; index < pipelinedCopyCount; index++) {
+                loop.schedule(1, () -> connection.join().receiveRequest(frame.duplicate()));
+              }
               return;
             }
             ApiMessage body = AbstractResponse.parseResponse(response, header).data();
@@ -258,7 +262,9 @@ final class GroupFixture {
           }
 
           @Override
-          public void setReadEnabled(boolean enabled) {}
+          public void setReadEnabled(boolean enabled) {
+            hasSuspendedReading |= !enabled;
+          }
 
           @Override
           public void close() {

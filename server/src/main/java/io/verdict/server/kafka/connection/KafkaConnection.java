@@ -30,6 +30,9 @@ public final class KafkaConnection {
   /** The largest Produce request, which has room for two batches of the largest size. */
   public static final int MAX_REQUEST_BYTES = 17 << 20;
 
+  /** The limit behind a commit, whose successors are ordered by their times of arrival. */
+  public static final int MAX_PIPELINED_COMMITS = 1_024;
+
   /** Lower, because decoding other requests takes many times their size. */
   private static final int MAX_CONTROL_REQUEST_BYTES = 4 << 20;
 
@@ -146,9 +149,13 @@ public final class KafkaConnection {
     isProcessing = false;
     int requestCount = queuedFrames.size() + activeRequests.size();
     if (!isClosed) {
+      boolean isCommitting =
+          !activeRequests.isEmpty()
+              && activeRequests.getFirst().getHeader().apiKey() == ApiKeys.OFFSET_COMMIT;
+      int maxRequestCount = isCommitting ? MAX_PIPELINED_COMMITS : MAX_PIPELINED_REQUESTS;
       transport.setReadEnabled(
           requestCount == 0
-              || (requestCount < MAX_PIPELINED_REQUESTS && requestBudget.getAvailableBytes() > 0));
+              || (requestCount < maxRequestCount && requestBudget.getAvailableBytes() > 0));
     }
   }
 
