@@ -11,6 +11,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -36,11 +37,7 @@ class DelayedDeleteRecordsTest {
     assertThat(client.callNode(leader, new DeleteRecordsRequestData().setTopics(List.of(topic))))
         .isEqualTo(Errors.NETWORK_EXCEPTION);
 
-    do {
-      scenario.performOperation(new AdminOperation.DeleteTopic(TOPIC));
-      scenario.performOperation(Topics.createOperation(TOPIC, 1));
-    } while (!leader.equals(scenario.cluster.findLeader(getGroupId())));
-    commitRecord("new");
+    recreateTopic(leader);
     assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isZero();
     scenario.runFor(ofSeconds(20));
 
@@ -51,6 +48,52 @@ class DelayedDeleteRecordsTest {
     assertThat(client.callNode(leader, new DeleteRecordsRequestData().setTopics(List.of(topic))))
         .isEqualTo(Errors.NONE);
     assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void lateCloseOfANonJavaClientKeepsTheRecordsOfARecreatedTopic() {
+    SimulatedNode leader = createTopicWithRecord();
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    client.connections.delaysClose = true;
+    client.delayNextRequest(ApiKeys.DELETE_RECORDS, ofSeconds(20));
+    assertThat(client.callNode(leader, createDeletion())).isEqualTo(Errors.NETWORK_EXCEPTION);
+    recreateTopic(leader);
+    scenario.runFor(ofSeconds(20));
+
+    assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isZero();
+  }
+
+  @Test
+  void pipelinedRequestKeepsTheRecordsOfARecreatedTopic() {
+    SimulatedNode leader = createTopicWithRecord();
+    var connection =
+        new KafkaClientConnection(
+            new BlockingKafkaClient(scenario, /* isJava= */ false).connections,
+            leader.config.listener());
+    scenario.runFor(ofSeconds(1));
+    recreateTopic(leader);
+    connection.sendRequest(new MetadataRequestData(), response -> {});
+    connection.sendRequest(createDeletion(), response -> {});
+    scenario.runFor(Duration.ofMillis(200));
+    connection.close();
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(leader.findPartition(getGroupId()).getLogStartOffset()).isZero();
+  }
+
+  @Test
+  void idleNonJavaClientIsRefusedOnlyOnceAndOnlyAfterARecreation() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    scenario.cluster.brokers.forEach(broker -> client.callNode(broker, new MetadataRequestData()));
+    SimulatedNode leader = createTopicWithRecord();
+    scenario.runFor(ofSeconds(5));
+    assertThat(client.callNode(leader, createDeletion())).isEqualTo(Errors.NONE);
+
+    recreateTopic(leader);
+    for (Errors expected : List.of(Errors.LEADER_NOT_AVAILABLE, Errors.NONE)) {
+      scenario.runFor(ofSeconds(5));
+      assertThat(client.callNode(leader, createDeletion())).isEqualTo(expected);
+    }
   }
 
   @Test
@@ -84,6 +127,28 @@ class DelayedDeleteRecordsTest {
       assertThat(client.callNode(leader, request)).as("the retry").isEqualTo(Errors.NONE);
     }
     return leader.findPartition(getGroupId()).getLogStartOffset();
+  }
+
+  private SimulatedNode createTopicWithRecord() {
+    scenario.performOperation(Topics.createOperation(TOPIC, 1));
+    commitRecord("old");
+    return scenario.cluster.findLeader(getGroupId());
+  }
+
+  private void recreateTopic(SimulatedNode leader) {
+    do {
+      scenario.performOperation(new AdminOperation.DeleteTopic(TOPIC));
+      scenario.performOperation(Topics.createOperation(TOPIC, 1));
+    } while (!leader.equals(scenario.cluster.findLeader(getGroupId())));
+    commitRecord("new");
+  }
+
+  private static DeleteRecordsRequestData createDeletion() {
+    var topic =
+        new DeleteRecordsTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new DeleteRecordsPartition().setOffset(1)));
+    return new DeleteRecordsRequestData().setTopics(List.of(topic));
   }
 
   private int getGroupId() {

@@ -319,6 +319,28 @@ class DelayedRequestTest {
     BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
     client.connections.requestTimeout = Duration.ofSeconds(5);
     callGroup(client, KafkaRequests.createOffsetFetch(GROUP_ID));
+    client.delayNextRequest(ApiKeys.JOIN_GROUP, DELAY);
+    AbstractResponse joined = callGroup(client, createStaticJoin());
+    scenario.runFor(DELAY);
+
+    sendStaticHeartbeat(client, joined);
+  }
+
+  @Test
+  void pipelinedJoinDoesNotFenceAStaticMember() {
+    BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    client.connections.requestTimeout = Duration.ofSeconds(5);
+    callGroup(client, KafkaRequests.createOffsetFetch(GROUP_ID));
+    List<AbstractResponse> responses = new ArrayList<>();
+    deliverPipelinedRequest(
+        findGroupCoordinator(),
+        createStaticJoin(),
+        () -> responses.add(callGroup(client, createStaticJoin())));
+
+    sendStaticHeartbeat(client, responses.get(0));
+  }
+
+  private static JoinGroupRequestData createStaticJoin() {
     JoinGroupRequestData join =
         new JoinGroupRequestData()
             .setGroupId(GROUP_ID)
@@ -327,10 +349,11 @@ class DelayedRequestTest {
             .setSessionTimeoutMs(60_000)
             .setRebalanceTimeoutMs(60_000);
     join.protocols().add(new JoinGroupRequestProtocol().setName("test"));
-    client.delayNextRequest(ApiKeys.JOIN_GROUP, DELAY);
-    JoinGroupResponseData member = ((JoinGroupResponse) callGroup(client, join)).data();
-    scenario.runFor(DELAY);
+    return join;
+  }
 
+  private static void sendStaticHeartbeat(BlockingKafkaClient client, AbstractResponse joined) {
+    JoinGroupResponseData member = ((JoinGroupResponse) joined).data();
     callGroup(
         client,
         new HeartbeatRequestData()

@@ -4,10 +4,12 @@ import com.google.common.base.Strings;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.connection.KafkaRequest;
+import io.verdict.server.kafka.connection.SendTimeBounds;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -46,12 +48,19 @@ final class MembershipHandler {
   private final KafkaRequest request;
   private final ClientContext client;
   private final RequestValidator validator;
-  private final RequestOrder order;
+  private final SendTimeBounds sendTime;
+  private final RequestOrder orderIfOpen;
+  private volatile RequestOrder order;
+
+  /** The coordinator's loop sets it if only a pipelined request would have a conflict. */
+  private volatile boolean needsWait;
 
   MembershipHandler(GroupLoop loop, KafkaRequest request) {
     this.loop = loop;
     this.request = request;
-    this.order = request.getConnection().getSendTime().getProvenOrder(Bound::monotonicNanos);
+    this.sendTime = request.getConnection().getSendTime();
+    this.order = sendTime.getSettledOrder(Bound::monotonicNanos);
+    this.orderIfOpen = sendTime.getProvenOrder(Bound::monotonicNanos);
     this.client = ClientContext.fromRequest(request);
     this.validator = new RequestValidator(loop.getContext(), client.principalName());
   }
@@ -348,21 +357,37 @@ final class MembershipHandler {
   /** Orders the requests that replace or remove a member without naming its current epoch. */
   private void admitMembers(
       PartitionCoordinator coordinator, String consumerGroupId, Stream<String> names) {
-    coordinator
-        .getConflicts()
-        .admitChanges(
-            names
-                .filter(name -> !Strings.isNullOrEmpty(name))
-                .map(name -> new GroupConflicts.MemberKey(consumerGroupId, name))
-                .toList(),
-            order);
+    List<?> keys =
+        names
+            .filter(name -> !Strings.isNullOrEmpty(name))
+            .map(name -> new GroupConflicts.MemberKey(consumerGroupId, name))
+            .toList();
+    if (!coordinator.getConflicts().tryAdmitChanges(keys, order)) {
+      needsWait = !coordinator.getConflicts().hasConflict(keys, orderIfOpen);
+      throw new GroupConflicts.ConflictException();
+    }
   }
 
   private <T> void callCoordinator(
       String consumerGroupId,
       Reply<T> reply,
       BiConsumer<PartitionCoordinator, Reply<T>> operation) {
+    Consumer<T> finishAttempt =
+        response -> {
+          if (needsWait) {
+            needsWait = false;
+            order = orderIfOpen;
+            sendTime.awaitClose(
+                () -> callCoordinator(consumerGroupId, reply, operation),
+                () -> reply.sendResult(response));
+          } else {
+            reply.sendResult(response);
+          }
+        };
     loop.callCoordinator(
-        validator.checkGroup(Operation.READ, consumerGroupId), consumerGroupId, reply, operation);
+        validator.checkGroup(Operation.READ, consumerGroupId),
+        consumerGroupId,
+        new Reply<>(finishAttempt, reply.errorFactory()),
+        operation);
   }
 }

@@ -1,6 +1,7 @@
 package io.verdict.server.kafka.admin;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.PartitionCleaner;
@@ -32,6 +33,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
   private static final long INITIAL_RETRY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final KafkaLoop loop;
+  private final TopicDeletionTracker deletions;
 
   private record Result(Errors error, long offset) {
     Result(Errors error) {
@@ -49,6 +51,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
 
   DeleteRecordsHandler(KafkaLoop loop) {
     this.loop = loop;
+    this.deletions = new TopicDeletionTracker(loop.getContext());
   }
 
   @Override
@@ -56,7 +59,6 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
     DeleteRecordsResponseData response = new DeleteRecordsResponseData();
     KafkaTables.reserveCapacity(response.topics(), data.topics().size());
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
-    SendTimeBounds sendTime = request.getConnection().getSendTime();
     for (DeleteRecordsTopic topic : data.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(topicResult);
@@ -76,25 +78,45 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
           callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
         } else if (deletion.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
           deleteAllRecords(request.getConnection(), groupId, callback);
-        } else if (sendTime.mayPrecedePartition(groupId)) {
-          // A delayed request may be for a deleted topic of the same name.
-          Runnable refuse = () -> callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
-          sendTime.handleConflict(
-              SendTimeBounds.Bound::nextGroupId,
-              arrival -> {
-                if (groupId < arrival.baseVersion()) {
-                  callLeader(groupId, deletion.offset(), callback);
-                } else {
-                  refuse.run();
-                }
-              },
-              refuse);
         } else {
-          callLeader(groupId, deletion.offset(), callback);
+          deleteFromSameTopic(
+              request.getConnection(), topic.name(), groupId, deletion.offset(), callback);
         }
       }
     }
     pending.completePart();
+  }
+
+  /** A delayed request may be for a deleted topic of the same name. */
+  private void deleteFromSameTopic(
+      KafkaConnection connection,
+      String topicName,
+      int groupId,
+      long offset,
+      Consumer<Result> callback) {
+    SendTimeBounds sendTime = connection.getSendTime();
+    // The Java admin client never pipelines.
+    boolean mayPrecedePartition =
+        connection.isJavaClient()
+            ? sendTime.mayPrecedePartition(groupId)
+            : groupId >= sendTime.getSettledOrder(SendTimeBounds.Bound::nextGroupId).baseVersion();
+    if (!mayPrecedePartition) {
+      callLeader(groupId, offset, callback);
+      return;
+    }
+    Runnable refuse = () -> callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
+    RequestOrder undelayedOrder = sendTime.getUndelayedOrder(SendTimeBounds.Bound::monotonicNanos);
+    sendTime.handleConflict(
+        SendTimeBounds.Bound::nextGroupId,
+        arrival -> {
+          if (groupId < arrival.baseVersion()
+              && !deletions.mayPrecedeDeletion(topicName, undelayedOrder)) {
+            callLeader(groupId, offset, callback);
+          } else {
+            refuse.run();
+          }
+        },
+        refuse);
   }
 
   /**
