@@ -15,7 +15,20 @@ client has changed its target. Test: `DelayedRequestTest.delayedDeletionWithALat
 Admin and offset requests are now first dated by the connection's first response, and on a conflict wait 500 ms for a close. Cost: that wait, typically once
 after a consumer takes over partitions. Tests: `pipelinedDeletionKeepsTheRecreatedTopic`, `pipelinedCommitKeepsALaterOffset`.
 
-**Open: a late close of the other requests.** These are pipelined requests, a non-Java client's DeleteRecords, group and offset deletions and commits without a
-membership, and a Java client's prompt retry of DeleteRecords with offset -1. For the deletions a conflict is the normal case, because consumers have committed or
-producers have written. Refusing would fail nearly every first call of an idle librdkafka admin client. Pipelined joins and leaves do not wait for a close.
+Joins, leaves and a non-Java client's DeleteRecords follow the same rule: `pipelinedJoinDoesNotFenceAStaticMember`, `pipelinedRequestKeepsTheRecordsOfARecreatedTopic`.
+
+**Fixed for DeleteRecords with an offset: a late close.** A non-Java client's request is refused if the broker has learned of a deletion of that topic since the connection's
+previous response, over 500 ms earlier. Cost: an idle librdkafka admin client gets `LEADER_NOT_AVAILABLE` once after a recreation.
+Test: `DelayedDeleteRecordsTest.lateCloseOfANonJavaClientKeepsTheRecordsOfARecreatedTopic`.
+
+**Open: a late close of the other requests.** These are pipelined requests, a non-Java client's group and offset deletions and commits without a membership,
+and DeleteRecords with offset -1 from a non-Java client or as a Java client's prompt retry.
+
+- **Tried:** refusing a non-Java client's group requests like its topic requests. A conflict is their normal case: a consumer committed and closed, and 1 s later
+  a connected confluent-kafka admin client deleted its group or reset its offsets. All 10 calls failed, without any fault. The change was reverted.
+- **Why no broker can keep the whole promise:** in one run a request is sent, abandoned, and arrives after later work, with its close still in transit. In another
+  it is sent after that work and its caller waits. The broker receives the same bytes at the same times, for as long as it waits. Performing the request undoes the
+  work in the first run, and an error or a disconnection fails the caller in the second, since librdkafka's admin client never retries. Probing the socket would not help:
+  that client keeps its connection when a call times out. For a pipelined request a retry proves nothing either, because the next request may have been sent before the refusal.
+
 Test, expected to fail: `delayedGroupDeletionWithALateCloseKeepsALaterOffset`.
