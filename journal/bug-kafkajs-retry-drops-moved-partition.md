@@ -26,7 +26,15 @@ and kind. "Refused" counts the idempotent producers, of 54, that were refused pe
 | Nine partitions, three concurrent | 3.5 | 0.5 | 4.3 | 3.0 | 46 | 44 |
 | Ten records without a key | 3.9 | 1.8 | 4.2 | 3.1 | 54 | 48 |
 
-No cause was found for the one higher count of refusals. Idempotent calls without keys also duplicated up to 0.7 records per 1,000, in both versions.
+Idempotent calls without keys also duplicated up to 0.7 records per 1,000, in both versions.
+
+**A larger sample does not attribute the one higher count, 23 against 14, to the guard.** Each trial had a new topic, one kind of fault, and six idempotent producers per column with nine
+partitions per call. The paired trials exposed both groups to the same fault, one of them with Produce version 6, which the guard ignores.
+
+| Producers refused permanently | Without the guard | With it |
+|---|---|---|
+| Separate trials of 4611ee4 and a build with the guard (p = 0.11 in a permutation test of the trials) | 86 of 426 | 108 of 432 |
+| Paired trials on one build | 102 of 534 | 95 of 534 |
 
 **Cost.** A change of leader costs a kafkajs producer a retry on other brokers too, in which concurrent calls can overtake each other. A plain
 producer with several partitions per call gets several rejections per run. Another idempotent client that sends Produce version 7 without ApiVersions gets the same retry.
@@ -44,4 +52,4 @@ concurrent call. With one partition per broker, the brokers see the same request
 | Forwarding Produce to the new leader | It does not cover a crash, and needs a second write path. Not tried |
 
 **Tests:** in `ExternalClientsIT`, `kafkajsResendsToAMovedPartition`, `kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged` and `kafkajsGetsNoRejectionOfAnIdempotentCall`.
-`kafkajsDropsNothingWithOnePartitionPerBroker` is expected to fail.
+`kafkajsDropsNothingWithOnePartitionPerBroker` and `kafkajsDropsNothingOfAnIdempotentCall` are expected to fail.
