@@ -58,7 +58,7 @@ public final class PartitionReader {
     if (partition.isDeleted()) {
       return ReadResult.createEmpty(Status.UNAVAILABLE, offset);
     }
-    if (offset < partition.getLogStartOffset()) {
+    if (isExpired(offset)) {
       return ReadResult.createEmpty(Status.OFFSET_OUT_OF_RANGE, offset);
     }
     if (offset >= partition.getLastStableOffset()) {
@@ -240,6 +240,11 @@ public final class PartitionReader {
         });
   }
 
+  /** An offset that only a gap separates from the log start precedes no deleted record. */
+  public boolean isExpired(long offset) {
+    return skipGap(offset) < partition.getLogStartOffset();
+  }
+
   /** Returns whether {@code offset} follows a skipped offset, and is itself skipped. */
   public boolean isInsideGap(long offset) {
     return skipGap(offset - 1) > offset;
@@ -356,9 +361,8 @@ public final class PartitionReader {
   }
 
   private ReadResult createFailure(long offset) {
-    boolean isExpired = offset < partition.getLogStartOffset();
     return ReadResult.createEmpty(
-        isExpired ? Status.OFFSET_OUT_OF_RANGE : Status.UNAVAILABLE, offset);
+        isExpired(offset) ? Status.OFFSET_OUT_OF_RANGE : Status.UNAVAILABLE, offset);
   }
 
   /** Collects consecutive writes from an offset, and omits the aborted ones. */

@@ -114,7 +114,7 @@ final class PartitionWatcher {
     Errors error = Leadership.checkLeader(partition, watch.expectedLeaderEpoch);
     if (partition == null || error != Errors.NONE) {
       sendUpdate(watch, Update.createError(error));
-    } else if (watch.nextOffset < partition.getLogStartOffset()
+    } else if (partition.getReader().isExpired(watch.nextOffset)
         || isRejectedGapOffset(watch, partition, watch.nextOffset)) {
       sendUpdate(watch, Update.createError(Errors.OFFSET_OUT_OF_RANGE));
     } else if (watch.nextOffset > partition.getLogEndOffset()) {
@@ -133,7 +133,7 @@ final class PartitionWatcher {
   private static boolean isRejectedGapOffset(
       PartitionWatch watch, Partition partition, long offset) {
     return watch.rejectsGapOffsets
-        && offset > partition.getLogStartOffset()
+        && offset != partition.getLogStartOffset()
         && partition.getReader().isInsideGap(offset);
   }
 
