@@ -8,10 +8,12 @@ import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.KeyCoverage;
 import io.verdict.client.KeyStatus;
+import io.verdict.client.Outcome;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
@@ -38,9 +40,17 @@ class KeyHorizonTest {
 
   @BeforeEach
   void expireKey() {
+    startCluster(RETENTION, RETENTION);
+    creationTime = clients.getNow();
+    clients.commitNewKey(producer, "expired");
+    clients.waitFor(clients.admin.resolveKeyAsync("closed", creationTime));
+    scenario.runFor(Duration.ofMinutes(3));
+  }
+
+  private void startCluster(Duration retention, Duration resolveWindow) {
     ComponentConfigs defaults = ComponentConfigs.DEFAULT;
     CoordinatorConfig coordinator =
-        new CoordinatorConfig(RETENTION, RETENTION, Duration.ofHours(1), 1_000, 1_000, 1 << 20);
+        new CoordinatorConfig(retention, resolveWindow, Duration.ofHours(1), 1_000, 1_000, 1 << 20);
     scenario =
         new Scenario(
             new ClusterPlan(
@@ -59,10 +69,26 @@ class KeyHorizonTest {
     clients = new OutcomeClients(scenario);
     clients.createTopic();
     producer = clients.openProducer(null);
-    creationTime = clients.getNow();
-    clients.commitNewKey(producer, "expired");
-    clients.waitFor(clients.admin.resolveKeyAsync("closed", creationTime));
-    scenario.runFor(Duration.ofMinutes(3));
+  }
+
+  @Test
+  void keyClosedAfterTheResolveWindowStaysClosed() {
+    startCluster(RETENTION, Duration.ofSeconds(10));
+    scenario.runFor(RETENTION.multipliedBy(2));
+    Instant keyTime = clients.getNow();
+    Handle undatedHandle = clients.createKeyHandle("late");
+    scenario.runFor(Duration.ofSeconds(30));
+    clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime));
+
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+      Outcome outcome = clients.commitKey(producer, "late", keyTime);
+      assertThat(outcome).isInstanceOf(Aborted.class);
+      assertThat(clients.resolveHandle(outcome.handle())).isInstanceOf(Aborted.class);
+      assertThat(clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime)).state())
+          .isEqualTo(KeyState.CLOSED);
+      clients.assertError(clients.admin.resolveOutcomeAsync(undatedHandle), ErrorCode.EXPIRED);
+      scenario.runFor(RETENTION.multipliedBy(2));
+    }
   }
 
   @Test

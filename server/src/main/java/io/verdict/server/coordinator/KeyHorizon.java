@@ -52,10 +52,7 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
     if (ageMillis > getLossAgeMillis(findPrecedingLoss(record))) {
       return ErrorCode.OUTCOME_LOST;
     }
-    boolean wasClosedInTime =
-        record instanceof KeyRecord.Closed closed
-            && ageMillis <= getSafeAgeMillis(closed.handleHorizonMillis());
-    return wasClosedInTime || ageMillis <= getHorizonAgeMillis()
+    return wasClosedInTime(record, ageMillis) || ageMillis <= getHorizonAgeMillis()
         ? ErrorCode.NONE
         : ErrorCode.EXPIRED;
   }
@@ -63,18 +60,28 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
   /**
    * Returns why {@code record} is no answer for a key handle with {@code logTimeMillis}, or NONE.
    */
-  ErrorCode getHandleError(@Nullable KeyRecord record, long logTimeMillis) {
+  ErrorCode getHandleError(
+      @Nullable KeyRecord record, long logTimeMillis, boolean hasCreationTime) {
     if (record instanceof KeyRecord.Committed) {
       return mayHaveLostAnswer(record, logTimeMillis) ? ErrorCode.OUTCOME_LOST : ErrorCode.NONE;
     }
     if (mayHaveLostCommit(record, logTimeMillis)) {
       return ErrorCode.OUTCOME_LOST;
     }
+    if (hasCreationTime && wasClosedInTime(record, state.getAgeMillis(logTimeMillis))) {
+      return ErrorCode.NONE;
+    }
     long horizonMillis =
-        record instanceof KeyRecord.Closed closed
+        record instanceof KeyRecord.Closure closed
             ? closed.handleHorizonMillis()
             : state.getHandleHorizonMillis();
     return logTimeMillis < horizonMillis ? ErrorCode.EXPIRED : ErrorCode.NONE;
+  }
+
+  /** Returns whether a key of {@code ageMillis} was closed before any commit of it could expire. */
+  private boolean wasClosedInTime(@Nullable KeyRecord record, long ageMillis) {
+    return record instanceof KeyRecord.Closure closed
+        && ageMillis <= getSafeAgeMillis(closed.keyHorizonMillis());
   }
 
   /**

@@ -9,6 +9,7 @@ import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.TransactionId;
@@ -147,7 +148,7 @@ final class KeyManager {
     WithheldOutcomes withheld = state.getWithheldOutcomes();
     return withheld.containsKey(record, hasCreationTime)
         || (!hasCreationTime
-            && record instanceof KeyRecord.Closed
+            && record instanceof KeyRecord.Closure
             && withheld.followsUnacknowledgedLoss(
                 record.logIndex() > 0 ? record.logIndex() : Long.MAX_VALUE));
   }
@@ -162,7 +163,7 @@ final class KeyManager {
     }
     return request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
         ? horizon.getAgeError(record, request.ageMillis())
-        : horizon.getHandleError(record, request.handleLogTimeMillis());
+        : horizon.getHandleError(record, request.handleLogTimeMillis(), request.hasCreationTime());
   }
 
   /**
@@ -198,13 +199,13 @@ final class KeyManager {
     } else if (!request.resolve()) {
       connection.send(createStatus(request.requestId(), record));
     } else if (record == null) {
-      long horizonMillis = state.getHandleHorizonMillis();
-      LongFunction<KeyRecord> closed = index -> new KeyRecord.Closed(horizonMillis, index);
+      StateRecord.KeyClosure closure = createClosure(key);
       appendKeyRecord(
           key,
-          new StateRecord.CloseKey(key, horizonMillis),
-          closed,
-          index -> connection.send(createStatus(request.requestId(), closed.apply(index))));
+          closure,
+          closure::createKeyRecord,
+          index ->
+              connection.send(createStatus(request.requestId(), closure.createKeyRecord(index))));
     } else {
       if (hasHandle && record instanceof KeyRecord.Committed committed && !committed.permanent()) {
         appendKeyRecord(
@@ -216,6 +217,14 @@ final class KeyManager {
       // A handle's answer must wait until the record that makes it permanent is committed.
       log.runAfterCommit(() -> connection.send(createStatus(request.requestId(), record)));
     }
+  }
+
+  private StateRecord.KeyClosure createClosure(String key) {
+    long handleHorizonMillis = state.getHandleHorizonMillis();
+    long keyHorizonMillis = state.getKeyHorizonMillis();
+    return keyHorizonMillis < handleHorizonMillis && metadata.getClusterVersion() >= Versions.V3
+        ? new StateRecord.CloseKeyWithHorizons(key, handleHorizonMillis, keyHorizonMillis)
+        : new StateRecord.CloseKey(key, handleHorizonMillis);
   }
 
   /**

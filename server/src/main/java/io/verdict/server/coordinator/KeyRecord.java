@@ -12,12 +12,26 @@ sealed interface KeyRecord {
   @Tag(1)
   record Committed(TransactionId winner, long logIndex, boolean permanent) implements KeyRecord {}
 
-  /**
-   * A closed key. It never expires.
-   *
-   * @param handleHorizonMillis the horizon when it was closed. An older handle may refer to a
-   *     commit that had already expired, so the closure is no answer for it
-   */
+  /** A closed key. It never expires, but is no answer for a commit that had already expired. */
+  sealed interface Closure extends KeyRecord {
+    /** Returns the log time from which a key handle was resolvable at the closure. */
+    long handleHorizonMillis();
+
+    /** Returns a log time from which no commit had expired at the closure. */
+    long keyHorizonMillis();
+  }
+
+  /** A closure without its key horizon, which the handle horizon bounds. */
   @Tag(2)
-  record Closed(long handleHorizonMillis, long logIndex) implements KeyRecord {}
+  record Closed(long handleHorizonMillis, long logIndex) implements Closure {
+    @Override
+    public long keyHorizonMillis() {
+      return handleHorizonMillis;
+    }
+  }
+
+  /** A closure of cluster version 3, with a key retention. */
+  @Tag(3)
+  record ClosedWithHorizons(long handleHorizonMillis, long keyHorizonMillis, long logIndex)
+      implements Closure {}
 }

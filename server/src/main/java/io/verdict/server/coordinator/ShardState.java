@@ -186,8 +186,8 @@ final class ShardState {
     } else if (record instanceof StateRecord.Abort abort) {
       applyDecision(
           abort.transactionId(), new Decision.Abort(abort.reason(), abort.keyWinner(), index));
-    } else if (record instanceof StateRecord.CloseKey close) {
-      store.putPermanentKey(close.key(), new KeyRecord.Closed(close.handleHorizonMillis(), index));
+    } else if (record instanceof StateRecord.KeyClosure close) {
+      store.putPermanentKey(close.key(), close.createKeyRecord(index));
     } else if (record instanceof StateRecord.RetainKey retain) {
       store.putPermanentKey(
           retain.key(), new KeyRecord.Committed(retain.winner(), retain.winnerLogIndex(), true));

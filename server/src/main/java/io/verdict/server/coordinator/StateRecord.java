@@ -25,8 +25,20 @@ public sealed interface StateRecord {
       implements StateRecord {}
 
   /** Closes an unused key permanently. */
+  sealed interface KeyClosure extends StateRecord {
+    String key();
+
+    KeyRecord createKeyRecord(long logIndex);
+  }
+
+  /** A closure that every release can apply. */
   @Tag(3)
-  record CloseKey(String key, long handleHorizonMillis) implements StateRecord {}
+  record CloseKey(String key, long handleHorizonMillis) implements KeyClosure {
+    @Override
+    public KeyRecord createKeyRecord(long logIndex) {
+      return new KeyRecord.Closed(handleHorizonMillis, logIndex);
+    }
+  }
 
   /** Exempts a committed key from expiry, because a key handle was resolved to it. */
   @Tag(4)
@@ -103,6 +115,16 @@ public sealed interface StateRecord {
   /** Admits unstored keys without a creation time again, after every earlier loss. */
   @Tag(41)
   record AcknowledgeLoss() implements StateRecord {}
+
+  /** Replaces {@link CloseKey} in cluster version 3, if the two horizons differ. */
+  @Tag(42)
+  record CloseKeyWithHorizons(String key, long handleHorizonMillis, long keyHorizonMillis)
+      implements KeyClosure {
+    @Override
+    public KeyRecord createKeyRecord(long logIndex) {
+      return new KeyRecord.ClosedWithHorizons(handleHorizonMillis, keyHorizonMillis, logIndex);
+    }
+  }
 
   /**
    * Replaces {@link OpenEpoch} for a transactional id in cluster version 3. The id's epochs are
