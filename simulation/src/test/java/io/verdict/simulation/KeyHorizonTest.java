@@ -73,11 +73,12 @@ class KeyHorizonTest {
 
   @Test
   void keyClosedAfterTheResolveWindowStaysClosed() {
-    startCluster(RETENTION, Duration.ofSeconds(10));
-    scenario.runFor(RETENTION.multipliedBy(2));
+    // The window exceeds the minute by which a handle's log time may precede its call.
+    startCluster(Duration.ofMinutes(4), Duration.ofMinutes(2));
+    scenario.runFor(Duration.ofMinutes(4));
     Instant keyTime = clients.getNow();
     Handle undatedHandle = clients.createKeyHandle("late");
-    scenario.runFor(Duration.ofSeconds(30));
+    scenario.runFor(Duration.ofMinutes(3));
     clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime));
 
     for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
@@ -87,7 +88,7 @@ class KeyHorizonTest {
       assertThat(clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime)).state())
           .isEqualTo(KeyState.CLOSED);
       clients.assertError(clients.admin.resolveOutcomeAsync(undatedHandle), ErrorCode.EXPIRED);
-      scenario.runFor(RETENTION.multipliedBy(2));
+      scenario.runFor(Duration.ofMinutes(4));
     }
   }
 
