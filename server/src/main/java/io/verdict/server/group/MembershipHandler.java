@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -29,6 +30,8 @@ import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
@@ -281,10 +284,40 @@ final class MembershipHandler {
                         .executeHeartbeat(
                             data,
                             request.getConnection().isJavaClient(),
-                            () -> groups.consumerGroupHeartbeat(client, data));
+                            () -> applyHeartbeat(groups, data));
                   },
                   storeFencing(coordinator, data, result)));
     }
+  }
+
+  private CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord> applyHeartbeat(
+      GroupCoordinatorShard groups, ConsumerGroupHeartbeatRequestData data) {
+    if (data.memberEpoch() == 0 && !isCompleteJoin(data)) {
+      // librdkafka omits its rejoin if it has left during a rebalance. This error causes one.
+      throw Errors.FENCED_MEMBER_EPOCH.exception();
+    }
+    try {
+      return groups.consumerGroupHeartbeat(client, data);
+    } catch (UnreleasedInstanceIdException e) {
+      if (!ownsInstanceId(groups, data)) {
+        throw e;
+      }
+      // The state machine accepts a repeated join only without the instance id, which it keeps.
+      return groups.consumerGroupHeartbeat(client, data.duplicate().setInstanceId(null));
+    }
+  }
+
+  private static boolean ownsInstanceId(
+      GroupCoordinatorShard groups, ConsumerGroupHeartbeatRequestData data) {
+    return groups
+        .consumerGroupDescribe(List.of(data.groupId()), SnapshotRegistry.LATEST_EPOCH)
+        .get(0)
+        .members()
+        .stream()
+        .anyMatch(
+            member ->
+                member.memberId().equals(data.memberId())
+                    && data.instanceId().equals(member.instanceId()));
   }
 
   /**
@@ -337,7 +370,7 @@ final class MembershipHandler {
     } else if (data.subscribedTopicRegex() != null
         && data.subscribedTopicRegex().length() > MAX_REGEX_LENGTH) {
       return "subscribedTopicRegex exceeds " + MAX_REGEX_LENGTH + " characters";
-    } else if (epoch == 0 && !isCompleteJoin(data)) {
+    } else if (epoch == 0 && !isCompleteJoin(data) && !request.getConnection().isLibrdkafka()) {
       return "memberEpoch=0 requires rebalanceTimeoutMs, a subscription and empty topicPartitions";
     }
     return null;

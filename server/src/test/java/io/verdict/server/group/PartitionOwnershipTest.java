@@ -166,6 +166,33 @@ class PartitionOwnershipTest {
   }
 
   @Test
+  void acceptsRepeatedJoinOfAStaticMemberAndKeepsItsInstanceId() {
+    sendHeartbeat(createJoin("first").setInstanceId("instance"));
+    joinGroup("second");
+    fixture.failOverCoordinator();
+
+    var repeated = sendHeartbeat(createJoin("first").setInstanceId("instance"));
+
+    assertThat(Errors.forCode(repeated.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(repeated.assignment()).isNotNull();
+    for (String otherId : List.of("second", "third")) {
+      assertThat(sendHeartbeat(createJoin(otherId).setInstanceId("instance")).errorCode())
+          .isEqualTo(Errors.UNRELEASED_INSTANCE_ID.code());
+    }
+  }
+
+  @Test
+  void fencesLibrdkafkaMemberThatSendsAHeartbeatAfterItsLeave() {
+    fixture.clientSoftwareName = "librdkafka";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+
+    var response = sendHeartbeat(createHeartbeat(new Member("slow", 0)));
+
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.FENCED_MEMBER_EPOCH);
+    assertThat(commitOffset(joinGroup("slow"), 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
   void refusesStalePartitionAtNextCoordinator() {
     Member member = rejoinAfterSessionTimeout();
     fetchOffset(member);
@@ -240,13 +267,15 @@ class PartitionOwnershipTest {
         .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
   }
 
+  private static ConsumerGroupHeartbeatRequestData createJoin(String memberId) {
+    return createHeartbeat(new Member(memberId, 0))
+        .setRebalanceTimeoutMs(60_000)
+        .setSubscribedTopicNames(List.of(TOPIC))
+        .setTopicPartitions(List.of());
+  }
+
   private Member joinGroup(String memberId) {
-    var response =
-        sendHeartbeat(
-            createHeartbeat(new Member(memberId, 0))
-                .setRebalanceTimeoutMs(60_000)
-                .setSubscribedTopicNames(List.of(TOPIC))
-                .setTopicPartitions(List.of()));
+    var response = sendHeartbeat(createJoin(memberId));
     assertThat(response.errorCode()).isZero();
     return new Member(memberId, response.memberEpoch());
   }
