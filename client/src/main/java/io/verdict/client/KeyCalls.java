@@ -15,12 +15,10 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.Versions;
-import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.Shards;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -78,7 +76,8 @@ record KeyCalls(AdminSession session, Clock clock) {
                 response -> convertStatus(call, handle.key(), response, call::complete)));
   }
 
-  void queryKey(Call<KeyStatus> call, String key, @Nullable Instant creationTime, boolean resolve) {
+  void queryKey(
+      Call<KeyStatus> call, String key, @Nullable KeyCreationTime creationTime, boolean resolve) {
     if (creationTime == null) {
       sendRequest(
           call,
@@ -105,10 +104,14 @@ record KeyCalls(AdminSession session, Clock clock) {
    * that much longer.
    */
   private void sendDatedQuery(
-      Call<KeyStatus> call, String key, Instant creationTime, boolean resolve, long marginMillis) {
+      Call<KeyStatus> call,
+      String key,
+      KeyCreationTime creationTime,
+      boolean resolve,
+      long marginMillis) {
     long sendNanos = clock.getMonotonicNanos();
     long ageMillis =
-        Math.min(KeyAge.computeAgeMillis(creationTime, clock), Long.MAX_VALUE - marginMillis)
+        Math.min(creationTime.computeAgeMillis(clock), Long.MAX_VALUE - marginMillis)
             + marginMillis;
     sendRequest(
         call,

@@ -1,7 +1,6 @@
 package io.verdict.client;
 
 import io.verdict.protocol.transaction.KeyHandle;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyedCommitCall extends CommitCall {
   final KeyHandle handle;
 
-  private final @Nullable Instant keyCreationTime;
+  private final @Nullable KeyCreationTime keyCreationTime;
   private final long transactionTimeoutNanos;
 
   // Written by the caller before the first hand-off, and then by the event loop only.
@@ -27,7 +26,7 @@ final class KeyedCommitCall extends CommitCall {
   KeyedCommitCall(
       TransactionRegistry registry,
       KeyHandle handle,
-      @Nullable Instant keyCreationTime,
+      @Nullable KeyCreationTime keyCreationTime,
       long startNanos,
       long commitTimeoutNanos,
       long transactionTimeoutNanos) {

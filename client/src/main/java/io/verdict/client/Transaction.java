@@ -5,7 +5,6 @@ import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +24,7 @@ public final class Transaction {
   final @Nullable String idempotencyKey;
 
   /** Set before the first flush. */
-  volatile @Nullable Instant keyCreationTime;
+  volatile @Nullable KeyCreationTime keyCreationTime;
 
   volatile long deadlineNanos;
 

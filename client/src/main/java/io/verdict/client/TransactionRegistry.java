@@ -11,7 +11,6 @@ import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionHandle;
 import io.verdict.protocol.transaction.TransactionId;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -293,9 +292,9 @@ final class TransactionRegistry {
    * A creation time backdates the handle, so that resolving it rules out earlier calls' commits
    * too.
    */
-  KeyHandle createKeyHandle(String key, @Nullable Instant creationTime) {
+  KeyHandle createKeyHandle(String key, @Nullable KeyCreationTime creationTime) {
     long logTimeMillis = logTimesMillis.get(getKeyShard(key));
-    long ageMillis = creationTime == null ? 0 : KeyAge.computeAgeMillis(creationTime, clock);
+    long ageMillis = creationTime == null ? 0 : creationTime.computeAgeMillis(clock);
     return new KeyHandle(
         clusterId, key, Math.max(0, logTimeMillis - ageMillis), creationTime != null);
   }
@@ -304,13 +303,13 @@ final class TransactionRegistry {
   CoordinatorMessage createCommitRequest(Transaction transaction, int[] participantGroupIds) {
     var commit =
         new CommitTransaction(transaction.id, participantGroupIds, transaction.idempotencyKey);
-    Instant creationTime = transaction.keyCreationTime;
+    KeyCreationTime creationTime = transaction.keyCreationTime;
     if (creationTime == null) {
       return commit;
     }
     long logTimeMillis = logTimesMillis.get(transaction.id.shard());
     return new CommitDatedTransaction(
-        commit, new KeyAge(KeyAge.computeAgeMillis(creationTime, clock), logTimeMillis));
+        commit, new KeyAge(creationTime.computeAgeMillis(clock), logTimeMillis));
   }
 
   boolean reserveMemory(long bytes) {

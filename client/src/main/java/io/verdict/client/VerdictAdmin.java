@@ -132,8 +132,9 @@ public final class VerdictAdmin implements OutcomeResolver {
   public CompletableFuture<KeyStatus> lookupKeyAsync(
       String idempotencyKey, @Nullable Instant keyCreationTime) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
+    KeyCreationTime creationTime = KeyCreationTime.fromInstant(keyCreationTime, runtime.loop);
     return startCall(
-        (calls, call) -> calls.keys.queryKey(call, idempotencyKey, keyCreationTime, false));
+        (calls, call) -> calls.keys.queryKey(call, idempotencyKey, creationTime, false));
   }
 
   /**
@@ -192,8 +193,9 @@ public final class VerdictAdmin implements OutcomeResolver {
   public CompletableFuture<KeyStatus> resolveKeyAsync(
       String idempotencyKey, @Nullable Instant keyCreationTime) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
+    KeyCreationTime creationTime = KeyCreationTime.fromInstant(keyCreationTime, runtime.loop);
     return startCall(
-        (calls, call) -> calls.keys.queryKey(call, idempotencyKey, keyCreationTime, true));
+        (calls, call) -> calls.keys.queryKey(call, idempotencyKey, creationTime, true));
   }
 
   /** Returns the transactions that hold back consumers on live brokers, oldest first. */

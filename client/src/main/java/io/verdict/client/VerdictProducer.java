@@ -240,7 +240,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   @Override
   public Transaction beginTransaction(String idempotencyKey, Instant keyCreationTime) {
     Transaction transaction = beginTransaction(idempotencyKey);
-    transaction.keyCreationTime = keyCreationTime;
+    transaction.keyCreationTime = KeyCreationTime.fromInstant(keyCreationTime, loop);
     return transaction;
   }
 
@@ -460,7 +460,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     }
     registry.statistics.recordRefusal();
     return new Unknown(
-        registry.createKeyHandle(key, keyCreationTime),
+        registry.createKeyHandle(key, KeyCreationTime.fromInstant(keyCreationTime, loop)),
         refusal.getReason(),
         0,
         String.valueOf(refusal.getMessage()));
@@ -469,15 +469,11 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   private CommitCall startKeyedCommit(
       String key, @Nullable Instant keyCreationTime, List<ProducerRecord<K, V>> records) {
     long nowNanos = loop.getMonotonicNanos();
-    KeyHandle handle = registry.createKeyHandle(key, keyCreationTime);
+    KeyCreationTime creationTime = KeyCreationTime.fromInstant(keyCreationTime, loop);
+    KeyHandle handle = registry.createKeyHandle(key, creationTime);
     KeyedCommitCall call =
         new KeyedCommitCall(
-            registry,
-            handle,
-            keyCreationTime,
-            nowNanos,
-            commitTimeoutNanos,
-            transactionTimeoutNanos);
+            registry, handle, creationTime, nowNanos, commitTimeoutNanos, transactionTimeoutNanos);
     try {
       List<SerializedRecord> serialized = new ArrayList<>(records.size());
       long nowMillis = loop.getWallClockMillis();

@@ -9,6 +9,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.KeyCoverage;
 import io.verdict.client.KeyStatus;
 import io.verdict.client.Outcome;
+import io.verdict.client.Unknown;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
@@ -24,6 +25,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,29 @@ class KeyHorizonTest {
       assertThat(((Committed) clients.commitKey(producer, "new", wrongTime)).handle())
           .isEqualTo(first.handle());
     }
+  }
+
+  @Test
+  void backwardClockStepDuringACommitDoesNotLowerTheAge() {
+    var commit =
+        producer.commitRecordsAsync(
+            "expired", creationTime, List.of(new ProducerRecord<>("outcomes", "order")));
+    clients.stepWallClock(Duration.ofMinutes(-10));
+
+    assertThat(clients.waitFor(commit))
+        .isInstanceOfSatisfying(
+            Unknown.class,
+            unknown -> assertThat(unknown.reason()).isEqualTo(Unknown.Reason.EXPIRED));
+  }
+
+  @Test
+  void backwardClockStepDuringAQueryDoesNotLowerTheAge() {
+    var lookup = clients.admin.lookupKeyAsync("expired", creationTime);
+    var resolution = clients.admin.resolveKeyAsync("expired", creationTime);
+    clients.stepWallClock(Duration.ofMinutes(-10));
+
+    clients.assertError(lookup, ErrorCode.EXPIRED);
+    clients.assertError(resolution, ErrorCode.EXPIRED);
   }
 
   @Test

@@ -60,6 +60,10 @@ final class OutcomeClients {
     scenario.runFor(Duration.ofSeconds(1));
   }
 
+  void stepWallClock(Duration step) {
+    process.stepWallClock(step);
+  }
+
   Instant getNow() {
     return Instant.ofEpochMilli(loop.getWallClockMillis());
   }

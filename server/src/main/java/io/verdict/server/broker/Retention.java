@@ -30,6 +30,7 @@ final class Retention {
   private @Nullable TopicConfig peerQueryConfig;
 
   private long nextPeerQueryMillis = Long.MIN_VALUE;
+  private long nextLeaderQueryMillis = Long.MIN_VALUE;
 
   Retention(
       BrokerContext context, Partition partition, Replica replica, SegmentHeads segmentHeads) {
@@ -78,6 +79,10 @@ final class Retention {
         });
 
     deleteSegments(segments, 1, 0);
+    if (replica.isDiskFull() && segments.size() > 1 && nowMillis >= nextLeaderQueryMillis) {
+      nextLeaderQueryMillis = nowMillis + MIN_PEER_QUERY_INTERVAL_MILLIS;
+      replica.requestLeaderBaseIndex(this::followLeaderDeletion);
+    }
     CompactedLog compactedLog = partition.getState().compactedLog;
     if (config.isCompacted() || compactedLog.hasChunks()) {
       // A segment's size and age do not describe the chunks in it, so the leader expires records.
@@ -102,6 +107,30 @@ final class Retention {
           }
           deleteExcessSegments(segments, sizes, nowMillis, wallClockMillis, config);
         });
+  }
+
+  /**
+   * A full follower refuses every entry, also one that would free its space. So it deletes what its
+   * leader has deleted, which leaves it as if it had started from the leader's snapshot.
+   */
+  private void followLeaderDeletion(long baseIndex) {
+    if (partition.isDeleted()) {
+      return;
+    }
+    replica.getLogReader().getSegments().stream()
+        .skip(1)
+        .filter(segment -> segment.baseIndex() <= baseIndex)
+        .reduce((earlier, later) -> later)
+        .ifPresent(
+            firstRetained ->
+                readHead(
+                    firstRetained,
+                    head -> {
+                      if (head.baseOffset() <= partition.getState().getFirstUnmarkedOffset()) {
+                        advanceFirstWriteOffset(head.baseOffset());
+                        replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
+                      }
+                    }));
   }
 
   /** {@code sizes} has the bytes of each segment that count toward the retention size. */

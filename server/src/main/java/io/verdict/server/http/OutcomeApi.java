@@ -39,6 +39,9 @@ final class OutcomeApi {
   private final Supplier<VerdictAdmin> admin;
   private final RequestClock clock;
 
+  /** The node's wall clock may step during the authorization, so an age needs a new reading. */
+  private final Supplier<RequestClock> currentClock;
+
   /** The fields of {@code verdict txn --json}; null ones are omitted. */
   record Report(
       String outcome,
@@ -78,8 +81,12 @@ final class OutcomeApi {
   }
 
   OutcomeApi(
-      ObservedNode node, AccessControl access, Supplier<VerdictAdmin> admin, RequestClock clock) {
-    this.clock = clock;
+      ObservedNode node,
+      AccessControl access,
+      Supplier<VerdictAdmin> admin,
+      Supplier<RequestClock> currentClock) {
+    this.currentClock = currentClock;
+    clock = currentClock.get();
     this.node = node;
     this.access = access;
     this.admin = admin;
@@ -111,7 +118,8 @@ final class OutcomeApi {
   CompletableFuture<Report> lookupKey(
       String principal, String key, @Nullable Instant creationTime) {
     return authorizeKey(principal, Operation.DESCRIBE, key)
-        .thenCompose(unused -> admin.get().lookupKeyAsync(key, clock.toNodeTime(creationTime)))
+        .thenCompose(
+            unused -> admin.get().lookupKeyAsync(key, currentClock.get().toNodeTime(creationTime)))
         .thenApply(this::describeKey);
   }
 
@@ -130,7 +138,8 @@ final class OutcomeApi {
       report =
           authorizeKey(principal, Operation.RESOLVE, key)
               .thenCompose(
-                  unused -> admin.get().resolveKeyAsync(key, clock.toNodeTime(creationTime)))
+                  unused ->
+                      admin.get().resolveKeyAsync(key, currentClock.get().toNodeTime(creationTime)))
               .thenApply(this::describeKey);
     } else {
       throw new IllegalArgumentException(

@@ -109,7 +109,7 @@ final class Router {
   }
 
   private OutcomeApi createOutcomeApi(Request request) {
-    return new OutcomeApi(node, access, admin, node.readClock(request));
+    return new OutcomeApi(node, access, admin, () -> node.readClock(request));
   }
 
   private static VerdictAdmin openAdmin(Map<String, Object> clientProperties) {

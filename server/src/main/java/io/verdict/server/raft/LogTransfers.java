@@ -102,13 +102,13 @@ final class LogTransfers {
     host.schedulePoll(replica);
   }
 
-  void requestPeerBaseIndexes(LongConsumer callback) {
+  void requestBaseIndexes(Iterable<Integer> nodeIds, LongConsumer callback) {
     // An export is of the oldest snapshot, so its first chunk names the base index.
     long requestId = host.getLoop().getRandom().nextLong();
     baseIndexRequest = new BaseIndexRequest(requestId, callback);
     int groupId = replica.getGroupId();
     FetchSnapshot request =
         new FetchSnapshot(groupId, replica.getTerm(), requestId, 0, 0, new byte[0]);
-    replica.getPeerIds().forEach(nodeId -> host.sendToNode(nodeId, groupId, request));
+    nodeIds.forEach(nodeId -> host.sendToNode(nodeId, groupId, request));
   }
 }

@@ -451,6 +451,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
+  public boolean isDiskFull() {
+    return host.getStore().isDiskFull();
+  }
+
+  @Override
   public boolean hasReserveForCopy() {
     return host.getStore().hasReserveForCopy();
   }
@@ -543,7 +548,14 @@ final class RaftReplica implements Replica, GroupLog.Owner {
 
   @Override
   public void requestPeerBaseIndexes(LongConsumer callback) {
-    transfers.requestPeerBaseIndexes(callback);
+    transfers.requestBaseIndexes(getPeerIds(), callback);
+  }
+
+  @Override
+  public void requestLeaderBaseIndex(LongConsumer callback) {
+    if (role instanceof Follower follower) {
+      transfers.requestBaseIndexes(List.of(follower.getLeaderId()), callback);
+    }
   }
 
   @Override

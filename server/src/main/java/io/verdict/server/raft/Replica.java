@@ -37,6 +37,9 @@ public interface Replica {
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
   ErrorCode getAppendError();
 
+  /** Returns {@link LogStore#isDiskFull} of this node. */
+  boolean isDiskFull();
+
   /** Returns {@link LogStore#hasReserveForCopy} of this node. */
   boolean hasReserveForCopy();
 
@@ -99,6 +102,9 @@ public interface Replica {
    * Asks the other replicas for their base indexes, and reports each answer until the next call.
    */
   void requestPeerBaseIndexes(LongConsumer callback);
+
+  /** As {@link #requestPeerBaseIndexes}, but only a follower asks, and only its leader. */
+  void requestLeaderBaseIndex(LongConsumer callback);
 
   /** Reads the state machine's part of the snapshot at the head of a segment. */
   void readSegmentState(long baseIndex, Consumer<byte @Nullable []> callback);

@@ -240,6 +240,32 @@ class CompactionTest {
     assertThat(topic.readRecords()).hasSize(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "compact,delete"})
+  void fullFollowerDeletesWhatItsLeaderHasDeleted(String policy) {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("cleanup.policy", policy);
+    topic.appendRecords("a=" + "x".repeat(200_000));
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    topic.appendRecords("b=1");
+    topic.runCompaction();
+    topic.appendRecords("c=1");
+    cluster.nodes.get(2).disk.limitUsableBytes(64 << 20);
+    topic.runCompaction();
+    assertThat(topic.getLogBytes(2)).isGreaterThan(200_000);
+
+    topic.deleteRecords(2);
+    cluster.runForMillis(60_000);
+
+    assertThat(topic.getLogBytes(0)).isLessThan(200_000);
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+    cluster.nodes.get(2).disk.clearFaults();
+    cluster.runForMillis(5_000);
+    cluster.changeLeader(2);
+    assertThat(topic.readRecords()).containsExactly(Map.entry(2L, "c=1"));
+  }
+
   private void fillDisksDuringPass() {
     cluster.restartWithProductionStorage();
     topic.configureTopic("cleanup.policy", "compact,delete");
