@@ -67,6 +67,28 @@ class RelocationTest {
     assertThat(messages).noneMatch(Message.NodeOnly.class::isInstance);
   }
 
+  /** The HTTP service's clients take their exclusions from the same predicate. */
+  @Test
+  void restartedNodeThatNeverMetAnOriginalBrokerDoesNotContactIt() throws IOException {
+    SimulatedNode originalBroker = cluster.brokers.get(3);
+    SimulatedNode emptyBroker = cluster.brokers.get(0);
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    listenAsOriginal(originalBroker);
+    emptyBroker.eraseDisk();
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(originalBroker))
+        .forEach(node -> restartNode(node, otherPort, otherPort));
+    scenario.runFor(ofSeconds(10));
+    restartNode(emptyBroker, otherPort, otherPort);
+    scenario.runFor(ofSeconds(10));
+
+    var context = emptyBroker.getLoops().get(0).context();
+    context.loop().execute(() -> context.cluster().getConnection(originalBroker.getNodeId(), 0));
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(messages).noneMatch(Message.NodeOnly.class::isInstance);
+  }
+
   @Test
   void movedNodesReachBrokersThatKeptTheirAddresses() {
     List<SimulatedNode> unmovedBrokers = cluster.brokers.subList(0, 2);

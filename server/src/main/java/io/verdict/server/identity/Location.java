@@ -33,6 +33,7 @@ record Location(
 
   static Location deriveLocation(
       @Nullable Location previous,
+      int nodeId,
       Address address,
       List<Controller> controllers,
       WitnessStore.Contents witnessed) {
@@ -55,11 +56,13 @@ record Location(
     }
     if (address.equals(previous.address)
         || !Collections.disjoint(controllers, previous.controllers)) {
+      Map<Integer, Address> formerAddresses = new TreeMap<>(previous.formerAddresses);
+      formerAddresses.remove(nodeId, address);
       return new Location(
           address,
           controllers,
           previous.formerControllers,
-          previous.formerAddresses,
+          formerAddresses,
           previous.formerIncarnationIds,
           previous.isInferred);
     }
@@ -67,6 +70,8 @@ record Location(
       // Two nodes that return to their former addresses must not wait for each other.
       addresses.entrySet().removeAll(previous.formerAddresses.entrySet());
     }
+    // This node's HTTP service could choose its own former registration as a gateway.
+    addresses.put(nodeId, previous.address);
     return new Location(
         address, controllers, previous.controllers, addresses, incarnationIds, false);
   }
@@ -79,10 +84,18 @@ record Location(
                 .anyMatch(id -> NodeIdentity.invalidateIncarnationId(id) == run));
   }
 
-  Location removeFormerAddress(int nodeId) {
+  /** No node of the original cluster knows a clone's address, so {@code node} is none of them. */
+  Location admitNode(NodeIdentity node, Address nodeAddress) {
+    if (formerAddresses.isEmpty()
+        || (!nodeAddress.equals(formerAddresses.get(node.nodeId()))
+            && !formerIncarnationIds.contains(node.incarnationId()))) {
+      return this;
+    }
     Map<Integer, Address> addresses = new TreeMap<>(formerAddresses);
-    addresses.remove(nodeId);
+    addresses.remove(node.nodeId(), nodeAddress);
+    List<Long> incarnationIds =
+        formerIncarnationIds.stream().filter(id -> id != node.incarnationId()).toList();
     return new Location(
-        address, controllers, formerControllers, addresses, formerIncarnationIds, isInferred);
+        address, controllers, formerControllers, addresses, incarnationIds, isInferred);
   }
 }

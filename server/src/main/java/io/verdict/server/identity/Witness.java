@@ -116,9 +116,7 @@ public final class Witness implements PositionWitness {
   static void answerQuery(Connection connection, DataDirectory directory, WitnessStore store) {
     sendRestoreNotice(connection, directory, store);
     List<Long> excludedIds = new ArrayList<>(directory.listExcludedRuns());
-    if (store.getEvidence(getNode(connection)) == null) {
-      excludedIds.addAll(store.listFormerRuns());
-    }
+    excludedIds.addAll(store.listFormerRuns());
     if (!excludedIds.isEmpty() && connection.supportsVersion(Versions.V3)) {
       connection.send(new ExcludeRuns(excludedIds));
     }
@@ -264,7 +262,7 @@ public final class Witness implements PositionWitness {
 
   private void handleReport(Connection connection, PositionReport report) {
     conflicts.clearConflict(connection);
-    store.recordAddress(getNode(connection).nodeId(), report.address());
+    store.recordAddress(getNode(connection), report.address());
     recordPosition(connection, report.position());
   }
 

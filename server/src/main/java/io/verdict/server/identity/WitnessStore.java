@@ -24,6 +24,7 @@ public final class WitnessStore {
   private static final long RETIRED_POSITION = Long.MAX_VALUE;
 
   private final Disk disk;
+  private final boolean isController;
   private final Map<Long, Evidence> evidenceByDirectoryId = new TreeMap<>();
   private final Map<Integer, Address> addressByNodeId = new TreeMap<>();
 
@@ -37,13 +38,15 @@ public final class WitnessStore {
   record Contents(
       Map<Long, Evidence> evidenceByDirectoryId, Map<Integer, Address> addressByNodeId) {}
 
-  public WitnessStore(Disk disk, Address address, List<Controller> controllers) throws IOException {
+  public WitnessStore(Disk disk, int nodeId, Address address, List<Controller> controllers)
+      throws IOException {
     this.disk = disk;
+    isController = controllers.stream().anyMatch(controller -> controller.nodeId() == nodeId);
     Contents contents = readContents(disk);
     evidenceByDirectoryId.putAll(contents.evidenceByDirectoryId());
     addressByNodeId.putAll(contents.addressByNodeId());
     storedLocation = Location.FILE.readRecord(disk);
-    location = Location.deriveLocation(storedLocation, address, controllers, contents);
+    location = Location.deriveLocation(storedLocation, nodeId, address, controllers, contents);
     dirty = !location.equals(storedLocation);
   }
 
@@ -82,22 +85,24 @@ public final class WitnessStore {
     return location.isFormerRegistration(broker);
   }
 
-  /** Returns the runs that an empty node, which knows no former address, must not contact. */
+  /**
+   * Returns the runs that a starting node must not contact. Only a controller has met every broker,
+   * and hears from each run that belongs to its own cluster.
+   */
   List<Long> listFormerRuns() {
     Location current = location;
-    return current.isInferred() || current.formerAddresses().isEmpty()
-        ? List.of()
-        : current.formerIncarnationIds();
+    return isController && !current.formerAddresses().isEmpty()
+        ? current.formerIncarnationIds()
+        : List.of();
   }
 
-  synchronized void recordAddress(int nodeId, Address address) {
+  synchronized void recordAddress(NodeIdentity node, Address address) {
+    int nodeId = node.nodeId();
     witnessedNodeIds.add(nodeId);
     dirty |= !address.equals(addressByNodeId.put(nodeId, address));
-    // No node of the original cluster knows a clone's address, so this one has kept its own.
-    if (address.equals(location.formerAddresses().get(nodeId))) {
-      location = location.removeFormerAddress(nodeId);
-      dirty = true;
-    }
+    Location previous = location;
+    location = previous.admitNode(node, address);
+    dirty |= !location.equals(previous);
   }
 
   /** Stops querying {@code nodeId} at start. Its evidence is kept, in case its disk returns. */

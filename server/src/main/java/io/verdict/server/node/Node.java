@@ -103,7 +103,8 @@ public final class Node {
                 NodeStorage.open(
                     environment.disk(), environment.workers(), loops, components.storage()));
     witnesses =
-        new WitnessStore(environment.disk(), config.advertisedListener(), config.controllers());
+        new WitnessStore(
+            environment.disk(), config.nodeId(), config.advertisedListener(), config.controllers());
     identityWorker = environment.workers().createWorker("identity");
     brokerNode = new BrokerNode(loops.size(), components.broker(), environment.workers());
     kafkaNode = new KafkaNode(loops.size(), Runtime.getRuntime().maxMemory() / 8);
