@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Queue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
@@ -22,6 +25,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
@@ -196,7 +200,12 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
       sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
     }
 
-    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    if (isCommit) {
+      assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
+    }
+    assertThat(awaitLastError())
+        .isEqualTo(isCommit ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NONE);
     assertThat(fetchOffset(other)).isEqualTo(expectedOffset);
     sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
     assertThat(awaitLastError()).isEqualTo(Errors.NONE);
@@ -219,8 +228,93 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 4));
     sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 2));
 
-    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(fetchOffset(other)).isEqualTo(4);
+  }
+
+  @Test
+  void laterTransactionSupersedesTheRetriedCommitOfAMember() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    other.connections.requestTimeout = Duration.ofSeconds(5);
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId(GROUP_ID)
+            .setGroupInstanceId("instance")
+            .setProtocolType("test")
+            .setSessionTimeoutMs(60_000);
+    join.protocols().add(new JoinGroupRequestProtocol().setName("test"));
+    var member =
+        ((JoinGroupResponse) other.callCoordinator(CoordinatorType.GROUP, GROUP_ID, join)).data();
+    other.callCoordinator(
+        CoordinatorType.GROUP,
+        GROUP_ID,
+        new SyncGroupRequestData()
+            .setGroupId(GROUP_ID)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId())
+            .setProtocolType("test")
+            .setProtocolName("test"));
+    ApiMessage commit =
+        KafkaRequests.createOffsetCommit(GROUP_ID, 2)
+            .setMemberId(member.memberId())
+            .setGenerationIdOrMemberEpoch(member.generationId());
+    InitProducerIdResponseData producer = other.initializeProducer("id");
+    SimulatedSocket socket = connectToCoordinator("librdkafka");
+    sendTransactionalOffset(other, producer, 1);
+    sendRequest(socket, commit);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    sendTransactionalOffset(other, producer, 3);
+    other.endTransaction("id", producer, /* isCommit= */ true);
+
+    sendRequest(socket, commit);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(3);
+  }
+
+  @Test
+  void laterTransactionSupersedesQueuedCommitsWithoutAnEarlierConflict() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    InitProducerIdResponseData producer = other.initializeProducer("id");
+    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedSocket socket = connectToCoordinator("librdkafka");
+    for (int offset = 1; offset < 300; offset++) {
+      sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
+    }
+    scenario.runFor(Duration.ofMillis(20));
+    assertThat(pendingHeaders).isNotEmpty();
+    sendTransactionalOffset(other, producer, 300);
+    other.endTransaction("id", producer, /* isCommit= */ true);
+
+    awaitLastError();
+    for (int offset = 1; offset < 300; offset++) {
+      if (errors.get(offset) != Errors.NONE) {
+        sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, offset));
+      }
+    }
+
+    awaitLastError();
+    assertThat(fetchOffset(other)).isEqualTo(300);
+  }
+
+  @Test
+  void repeatedResetReplacesAnotherClientsCommits() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    SimulatedSocket socket = connectToCoordinator("librdkafka");
+    commitOffset(other);
+    commitOffset(other);
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 7));
+    scenario.runFor(Duration.ofMillis(100));
+    commitOffset(other);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    commitOffset(new BlockingKafkaClient(scenario, /* isJava= */ true, "last"));
+
+    sendRequest(socket, KafkaRequests.createOffsetCommit(GROUP_ID, 7));
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(other)).isEqualTo(7);
   }
 
   @Override

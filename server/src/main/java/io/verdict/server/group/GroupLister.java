@@ -64,7 +64,10 @@ final class GroupLister implements ClusterView.Listener {
 
   void listGroups(KafkaRequest request, ListGroupsRequestData data) {
     KafkaConnection connection = request.getConnection();
-    boolean keepsDuplicates = connection.isLibrdkafka() || connection.mayBeKafkajs();
+    // rd_kafka_list_groups drops a broker's error with its groups if another broker succeeds.
+    boolean ignoresErrors = connection.isLibrdkafka() && request.getVersion() == 0;
+    boolean prefersErrors =
+        !ignoresErrors && (connection.isLibrdkafka() || connection.mayBeKafkajs());
     boolean listsAllGroups =
         connection.isJavaClient() && countPrecedingBrokers() < COMPLETE_RESPONSE_COUNT;
     int[] groupIds = getOffsetsGroupIds();
@@ -73,9 +76,9 @@ final class GroupLister implements ClusterView.Listener {
         new ResponseCollector<>(
             groupIds.length,
             parts -> {
-              boolean mayLackBroker = mayLackNewCoordinator(connection);
+              boolean mayLackBroker = prefersErrors && mayLackNewCoordinator(connection);
               if (mayLackBroker
-                  || (keepsDuplicates
+                  || (prefersErrors
                       && lossesByGroupId.keySet().stream().anyMatch(this::wasLedDuringListing))) {
                 response.setErrorCode(INCOMPLETE_LIST.code());
               }
@@ -92,7 +95,7 @@ final class GroupLister implements ClusterView.Listener {
     for (int groupId : groupIds) {
       directory.listGroups(
           groupId,
-          listsAllGroups || (!keepsDuplicates && wasLedDuringListing(groupId)),
+          listsAllGroups || (!prefersErrors && wasLedDuringListing(groupId)),
           collector.addPart(
               error -> {
                 response.setErrorCode(INCOMPLETE_LIST.code());

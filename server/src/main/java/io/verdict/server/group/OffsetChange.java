@@ -23,6 +23,7 @@ final class OffsetChange<T> {
   private final GroupLoop loop;
   private final @Nullable OffsetCommitRequestData commit;
   private final boolean isCommit;
+  private final boolean isFromMember;
   private final String consumerGroupId;
   private final Reply<T> reply;
   private final Function<PartitionCoordinator, WriteOperation<T>> operation;
@@ -31,6 +32,7 @@ final class OffsetChange<T> {
   private final RequestOrder initialOrder;
   private final RequestOrder orderIfOpen;
   private final long earliestSendNanos;
+  private final long arrivalNanos;
   private final boolean isRetriedInBackground;
   private final RefusedCommits refusedCommits;
   private final RefusedCommits.Attempt attempt;
@@ -55,11 +57,13 @@ final class OffsetChange<T> {
     this.reply = reply;
     this.operation = operation;
     sendTime = request.getConnection().getSendTime();
+    arrivalNanos = sendTime.getArrivalNanos();
     timing = new NodeTiming(loop.getContext().cluster().getTiming());
     boolean isJavaClient = request.getConnection().isJavaClient();
+    isFromMember = commit != null && commit.generationIdOrMemberEpoch() >= 0;
     // Every client repeats a member's commit after a retriable error.
     orderIfOpen =
-        (commit != null && commit.generationIdOrMemberEpoch() >= 0) || isJavaClient
+        isFromMember || isJavaClient
             ? sendTime.getProvenOrder(Bound::monotonicNanos)
             : sendTime.getArrivalOrder(Bound::monotonicNanos);
     // The Java admin client never pipelines.
@@ -70,8 +74,8 @@ final class OffsetChange<T> {
         request.getConnection().getAttachment(RefusedCommits.class, RefusedCommits::new);
     attempt =
         commit == null
-            ? new RefusedCommits.Attempt(1, sendTime.getArrivalNanos())
-            : refusedCommits.identifyAttempt(commit, sendTime.getArrivalNanos());
+            ? new RefusedCommits.Attempt(1, arrivalNanos)
+            : refusedCommits.identifyAttempt(commit, arrivalNanos);
     // The connection's bounds do not apply to an earlier attempt.
     earliestSendNanos = attempt.number() > 1 ? Long.MIN_VALUE : sendTime.pollEarliestSendNanos();
   }
@@ -82,7 +86,7 @@ final class OffsetChange<T> {
   }
 
   private void startAttempt(Errors refusal, boolean hasWaited) {
-    long ageNanos = loop.getContext().loop().getMonotonicNanos() - sendTime.getArrivalNanos();
+    long ageNanos = loop.getContext().loop().getMonotonicNanos() - arrivalNanos;
     boolean mayAwaitLaterCommit = isCommit && ageNanos < timing.getContendedCommitTimeoutNanos();
     hasConflict = false;
     needsWait = false;
@@ -120,6 +124,11 @@ final class OffsetChange<T> {
   @SuppressWarnings("FutureReturnValueIgnored") // A failed append supersedes nothing.
   private CoordinatorResult<T, CoordinatorRecord> prepareCommit(
       OffsetContention contention, CoordinatorResult<T, CoordinatorRecord> changes) {
+    if (isRetriedInBackground) {
+      // A transaction can also overtake the commits that are queued behind this one.
+      contention.startTracking();
+    }
+    long latestSendNanos = isFromMember ? attempt.firstArrivalNanos() : arrivalNanos;
     CompletableFuture<Void> appendFuture = new CompletableFuture<>();
     var remaining =
         new CoordinatorResult<>(
@@ -127,7 +136,7 @@ final class OffsetChange<T> {
                 .filter(
                     record ->
                         !contention.isSuperseded(
-                            record, orderIfOpen.sessionId(), attempt.firstArrivalNanos()))
+                            record.key(), orderIfOpen.sessionId(), latestSendNanos))
                 .toList(),
             changes.response(),
             appendFuture,
@@ -162,7 +171,17 @@ final class OffsetChange<T> {
         isCommit
             && (hasWaited || attempt.number() > 1)
             && contention.hasPendingWrite(keys, attempt.firstArrivalNanos());
-    if (!isReserved && !hasLaterPendingWrite && conflicts.tryAdmitChanges(keys, order)) {
+    // Without a membership it may be an admin client's new call, which must not succeed unapplied.
+    boolean mayBeOutdatedRetry =
+        !isFromMember
+            && attempt.number() > 1
+            && keys.stream()
+                .anyMatch(
+                    key ->
+                        contention.mayBeSupersededByItsApplication(
+                            key, order.sessionId(), attempt.firstArrivalNanos()));
+    boolean mayUndoLaterWrite = hasLaterPendingWrite || mayBeOutdatedRetry;
+    if (!isReserved && !mayUndoLaterWrite && conflicts.tryAdmitChanges(keys, order)) {
       return changes;
     }
     boolean awaitsLaterCommit =
@@ -173,8 +192,8 @@ final class OffsetChange<T> {
     hasConflict = true;
     needsWait =
         awaitsLaterCommit
-            || (!hasWaited && !hasLaterPendingWrite && !conflicts.hasConflict(keys, orderIfOpen));
-    if (needsWait || isRetriedInBackground) {
+            || (!hasWaited && !mayUndoLaterWrite && !conflicts.hasConflict(keys, orderIfOpen));
+    if (needsWait) {
       contention.startTracking();
     }
     if (needsWait && !awaitsLaterCommit && !isReserved && isCommit) {

@@ -34,16 +34,17 @@ final class OffsetContention {
 
   private final Map<Long, Arrival> latestArrivals = new LinkedHashMap<>();
   private final Map<TransactionalWrite, Long> pendingWriteNanos = new LinkedHashMap<>();
+  private final Map<Long, Long> committedWriteNanos = new LinkedHashMap<>();
   private long trackingDeadlineNanos = Long.MIN_VALUE;
 
   OffsetContention(Clock clock, NodeTiming timing, long heapLimitBytes) {
     this.clock = clock;
     this.timing = timing;
     // Together, the maps take about as much heap as the tracked conflicts.
-    this.maxEntryCount = GroupConflicts.getMaxResourceCount(heapLimitBytes) / 4;
+    this.maxEntryCount = GroupConflicts.getMaxResourceCount(heapLimitBytes) / 5;
   }
 
-  /** Must be called before each wait or retry. Without those, this class stores nothing. */
+  /** Must be called before a commit may wait or be retried. Otherwise this class stores nothing. */
   void startTracking() {
     trackingDeadlineNanos =
         clock.getMonotonicNanos()
@@ -69,14 +70,18 @@ final class OffsetContention {
                         && reservation.deadlineNanos() > clock.getMonotonicNanos());
   }
 
-  /** Within one session, the order of arrival is the order of sending. */
-  boolean isSuperseded(CoordinatorRecord record, long sessionId, long arrivalNanos) {
-    if (!isTracking()) {
-      return false;
-    }
-    long keyHash = GroupConflicts.hashResource(record.key());
+  boolean isSuperseded(Object key, long sessionId, long arrivalNanos) {
+    return isTracking()
+        && (commitSendNanos.getOrDefault(GroupConflicts.hashResource(key), Long.MIN_VALUE)
+                > arrivalNanos
+            || mayBeSupersededByItsApplication(key, sessionId, arrivalNanos));
+  }
+
+  /** Considers only transactions and {@code sessionId}, whose requests arrive in order. */
+  boolean mayBeSupersededByItsApplication(Object key, long sessionId, long arrivalNanos) {
+    long keyHash = GroupConflicts.hashResource(key);
     Arrival latest = latestArrivals.get(keyHash);
-    return commitSendNanos.getOrDefault(keyHash, Long.MIN_VALUE) > arrivalNanos
+    return committedWriteNanos.getOrDefault(keyHash, Long.MIN_VALUE) > arrivalNanos
         || (latest != null && latest.sessionId() == sessionId && latest.timeNanos() > arrivalNanos);
   }
 
@@ -98,7 +103,7 @@ final class OffsetContention {
     for (Object key : keys) {
       long keyHash = GroupConflicts.hashResource(key);
       putEntry(latestArrivals, keyHash, arrival);
-      recordSendTime(keyHash, earliestSendNanos);
+      recordSendTime(commitSendNanos, keyHash, earliestSendNanos);
     }
   }
 
@@ -122,7 +127,7 @@ final class OffsetContention {
       long keyHash = GroupConflicts.hashResource(key);
       Long writeNanos = pendingWriteNanos.remove(new TransactionalWrite(transactionId, keyHash));
       if (writeNanos != null && isCommitted) {
-        recordSendTime(keyHash, writeNanos);
+        recordSendTime(committedWriteNanos, keyHash, writeNanos);
       }
     }
   }
@@ -133,6 +138,7 @@ final class OffsetContention {
       commitSendNanos.clear();
       latestArrivals.clear();
       pendingWriteNanos.clear();
+      committedWriteNanos.clear();
     }
   }
 
@@ -140,9 +146,9 @@ final class OffsetContention {
     return clock.getMonotonicNanos() < trackingDeadlineNanos;
   }
 
-  private void recordSendTime(long keyHash, long sendNanos) {
-    if (sendNanos > commitSendNanos.getOrDefault(keyHash, Long.MIN_VALUE)) {
-      putEntry(commitSendNanos, keyHash, sendNanos);
+  private void recordSendTime(Map<Long, Long> sendTimes, long keyHash, long sendNanos) {
+    if (sendNanos > sendTimes.getOrDefault(keyHash, Long.MIN_VALUE)) {
+      putEntry(sendTimes, keyHash, sendNanos);
     }
   }
 

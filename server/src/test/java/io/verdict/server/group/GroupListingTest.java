@@ -93,6 +93,18 @@ class GroupListingTest {
   }
 
   @Test
+  void legacyLibrdkafkaListingGetsGroupsInsteadOfAnError() {
+    fixture.clientSoftwareName = LIBRDKAFKA;
+    fixture.failOverCoordinator();
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+
+    ListGroupsResponseData response = fixture.exchangeRequest(coordinatorId, request, 0);
+
+    assertThat(response.errorCode()).isZero();
+    assertThat(response.groups()).extracting(ListedGroup::groupId).contains(GROUP);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "list-groups-omits-moving-partitions: a request does not tell when its listing began",
       withExceptions = AssertionError.class)
