@@ -8,7 +8,8 @@ The clients' default delivery timeouts, 2 and 5 minutes, exclude the case.
 
 - A partition with at most 1,000 producers forgets none. That costs up to 64 KiB of heap per replica.
 - Any other searches its log for an unknown producer's batch whose timestamps are over 5 minutes old (`DuplicateWrites`). A retry has its original's timestamps,
-  so the search starts at the first write that reaches them, and reads 16 MiB. An application that sets old timestamps pays that read for each producer's first batch.
+  so the search starts at the first write that reaches them, and reads 16 MiB. [A second one](bug-future-timestamp-disables-retry-search.md) starts where most writes reach them.
+  An application that sets old timestamps pays both reads for each producer's first batch.
 - A retry that is found leaves its producer unknown, so a new batch behind it has a gap, which is fatal for librdkafka. A gap is therefore retriable
   if the preceding batch was unanswered at its arrival and has succeeded since.
 
@@ -16,7 +17,7 @@ The clients' default delivery timeouts, 2 and 5 minutes, exclude the case.
 the retry and the partition are the same as for a batch whose first copy never arrived. Refusing both does not help: after a sequence error the Java client sends the batch
 again under a new epoch, and any other error loses the batch that never arrived.
 
-The search also misses an original whose timestamps are in the future, or lag the partition's highest by over 16 MiB of writes. Only a search of the
+The search also misses an original whose timestamps are in the future, or that is over 16 MiB from both starts. Only a search of the
 whole log would find it, which every new producer of that partition would have to wait for.
 
 Tests: in `IdempotentSequenceTest`, `retryOfAForgottenProducerIsWrittenOnce`, `retryOfAForgottenProducerAmongManyIsWrittenOnce`, `newBatchOfAForgottenProducerIsWritten`

@@ -6,7 +6,7 @@ error, or an abortable one, although the transaction had committed.
 
 **Fixed: most abortable errors.** Before such a batch is refused as fenced, too large or invalid, the broker reads the transaction's status, and answers a commit with the fatal
 error, which means an unknown outcome. That costs a refused batch one round trip to the shard. Without a state-log quorum, the batch gets a retriable error
-unless its partition has the transaction open. A new transaction's pipelined batches are then refused one retry later each.
+unless its partition shows the transaction as open [or aborted](bug-aborted-transaction-waits-without-quorum.md). A new transaction's pipelined batches are then refused one retry later each.
 
 **No broker can make the repetition succeed.** In the source of client 4.4, `TransactionManager.nextRequest` withholds EndTxn while a batch is incomplete,
 and `Sender.completeBatch` has only these cases:

@@ -34,6 +34,7 @@ class IdempotentSequenceTest {
   private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
   private int groupId;
   private long producerId = 5;
+  private SimpleRecord record = new SimpleRecord(1, new byte[2_000]);
 
   @BeforeEach
   void createTopic() {
@@ -73,6 +74,19 @@ class IdempotentSequenceTest {
 
   @Test
   void retryOfAForgottenProducerAmongManyIsWrittenOnce() {
+    addOtherProducers();
+    checkRetryAfterExpirationTime();
+  }
+
+  @Test
+  void retryOfAForgottenProducerIsWrittenOnceAfterAFutureTimestamp() {
+    producerId = 6;
+    for (int sequence = 0; sequence < 25; sequence++) {
+      record = new SimpleRecord(sequence == 0 ? 1_000 : sequence, new byte[900_000]);
+      assertThat(sendBatch(getLeader(), sequence)).isEqualTo(Errors.NONE);
+    }
+    producerId = 5;
+    record = new SimpleRecord(30, new byte[1]);
     addOtherProducers();
     checkRetryAfterExpirationTime();
   }
@@ -248,11 +262,7 @@ class IdempotentSequenceTest {
   private ProduceRequestData createProduce(int sequence) {
     MemoryRecords records =
         MemoryRecords.withIdempotentRecords(
-            Compression.NONE,
-            producerId,
-            (short) 0,
-            sequence,
-            new SimpleRecord(1, new byte[2_000]));
+            Compression.NONE, producerId, (short) 0, sequence, record);
     return KafkaRequests.createProduce(null, PARTITION, records);
   }
 

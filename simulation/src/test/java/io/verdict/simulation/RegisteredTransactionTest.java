@@ -172,6 +172,15 @@ class RegisteredTransactionTest {
     assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 
+  @Test
+  void batchOfAnAbortedTransactionIsAbortableWithoutAQuorum() {
+    assertThat(client.endTransaction(TRANSACTIONAL_ID, producer, /* isCommit= */ false))
+        .isEqualTo(Errors.NONE);
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "max.message.bytes, 1024, MESSAGE_TOO_LARGE",

@@ -169,10 +169,19 @@ public final class Partition {
     return describeTransactions(Streams.stream(state.getUndecidedTransactions()).limit(maxCount));
   }
 
-  /** Returns whether this replica has a write of {@code id}, and knows of no outcome. */
-  public boolean isTransactionOpen(TransactionId id) {
+  /** Reports whether this replica shows {@code id}, of Kafka's protocol V2, as open or aborted. */
+  public void checkOpenOrAborted(TransactionId id, Consumer<Boolean> callback) {
     PartitionTransaction transaction = state.findTransaction(id);
-    return transaction != null && transaction.isOpen();
+    SequenceState latest = state.sequences.getState(id.producerId());
+    if (transaction != null) {
+      callback.accept(transaction.status != PartitionTransaction.Status.COMMITTED);
+    } else if (latest != null
+        && latest.epoch() == id.epoch()
+        && latest.firstSequence() == WriteHandler.getFirstSequence(id)) {
+      getReader().checkAborted(latest.lastBaseOffset(), callback);
+    } else {
+      callback.accept(false);
+    }
   }
 
   /** As {@link #listOpenTransactions}, followed by all further transactions of Kafka producers. */

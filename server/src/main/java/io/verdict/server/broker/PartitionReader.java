@@ -136,7 +136,8 @@ public final class PartitionReader {
 
   /**
    * Finds a write with {@code maxTimestamp} that {@code predicate} accepts. It reads about {@code
-   * maxBytes}, from the first write that reaches this timestamp.
+   * maxBytes}, from the first write that reaches this timestamp. That may be an outlier, so it
+   * reads as much again from where most writes reach it.
    */
   void findWriteByTimestamp(
       long maxTimestamp,
@@ -156,9 +157,48 @@ public final class PartitionReader {
                   onEnd.run();
                   callback.onResult(write, isComplete);
                 };
+            WriteFinder.Callback onIndexedResult =
+                (write, isComplete) -> {
+                  if (write != null || !isComplete) {
+                    onResult.onResult(write, isComplete);
+                    return;
+                  }
+                  bisectWrites(
+                      maxTimestamp,
+                      partition.getFirstWriteOffset(),
+                      partition.getState().getNextOffset(),
+                      writes -> searchWrites(writes, maxBytes, predicate, onResult));
+                };
             readWritesFromTimestamp(
-                maxTimestamp, writes -> searchWrites(writes, maxBytes, predicate, onResult));
+                maxTimestamp, writes -> searchWrites(writes, maxBytes, predicate, onIndexedResult));
           });
+    }
+  }
+
+  /** Reports the last read in the range whose median timestamp is below {@code timestamp}. */
+  private void bisectWrites(
+      long timestamp,
+      long startOffset,
+      long endOffset,
+      Consumer<@Nullable List<WriteEntry>> callback) {
+    long middleOffset = (startOffset + endOffset) >>> 1;
+    Consumer<@Nullable List<WriteEntry>> onWrites =
+        writes -> {
+          if (writes == null || middleOffset <= startOffset) {
+            callback.accept(writes);
+          } else if (2
+                  * writes.stream().filter(write -> write.getMaxTimestamp() < timestamp).count()
+              > writes.size()) {
+            bisectWrites(timestamp, middleOffset, endOffset, callback);
+          } else {
+            bisectWrites(timestamp, startOffset, middleOffset, callback);
+          }
+        };
+    long readOffset = skipGap(middleOffset);
+    if (readOffset < partition.getState().getNextOffset()) {
+      readWrites(readOffset, MIN_DISK_READ_BYTES, onWrites);
+    } else {
+      onWrites.accept(List.of());
     }
   }
 
@@ -243,6 +283,18 @@ public final class PartitionReader {
   /** An offset that only a gap separates from the log start precedes no deleted record. */
   public boolean isExpired(long offset) {
     return skipGap(offset) < partition.getLogStartOffset();
+  }
+
+  /** Reports whether the batch at {@code baseOffset} is stored and known to be aborted. */
+  void checkAborted(long baseOffset, Consumer<Boolean> callback) {
+    if (baseOffset < partition.getFirstWriteOffset()) {
+      callback.accept(false);
+    } else {
+      readAbortedRange(
+          baseOffset,
+          /* minEndOffset= */ 0,
+          range -> callback.accept(range != null && range.batches().isAborted(baseOffset)));
+    }
   }
 
   /** Returns whether {@code offset} follows a skipped offset, and is itself skipped. */

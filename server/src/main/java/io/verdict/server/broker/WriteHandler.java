@@ -127,8 +127,7 @@ public final class WriteHandler {
       return;
     }
     int baseSequence = ByteBuffer.wrap(batch).getInt(RecordBatches.BASE_SEQUENCE);
-    // Each transaction has its own range of sequences, and abandons the earlier ones' writes.
-    long firstSequence = transactionId.sequence() << 32;
+    long firstSequence = getFirstSequence(transactionId);
     WriteRequest request =
         new WriteRequest(
             WriteKind.KAFKA_TRANSACTIONAL,
@@ -144,6 +143,13 @@ public final class WriteHandler {
     } else {
       submitTransactionalWrite(groupId, request, principal, null, registrar);
     }
+  }
+
+  /**
+   * Each transaction of protocol V2 has its own sequences, and abandons the earlier ones' writes.
+   */
+  static long getFirstSequence(TransactionId transactionId) {
+    return transactionId.sequence() << 32;
   }
 
   /**

@@ -257,17 +257,18 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       return;
     }
     if (!loop.shards.hasQuorum(id.shard())) {
-      // An open transaction must be refused at once. Any other waits for its outcome.
-      loop.callGroupLoop(
+      // An open or aborted transaction must be refused at once. Any other waits for its outcome.
+      loop.<Boolean>callGroupLoop(
           groupId,
           (owner, reply) -> {
             Partition partition = owner.getPartition(groupId);
-            reply.accept(
-                partition != null && partition.isTransactionOpen(id)
-                    ? result
-                    : STATE_LOG_UNAVAILABLE);
+            if (partition == null) {
+              reply.accept(false);
+            } else {
+              partition.checkOpenOrAborted(id, reply);
+            }
           },
-          callback);
+          isAbortable -> callback.accept(isAbortable ? result : STATE_LOG_UNAVAILABLE));
       return;
     }
     CoordinatorRequests.checkOwner(
