@@ -8,5 +8,5 @@
   That keeps a moved cluster working, which a directory cannot tell from a clone. Each starting node also [gets the former runs](bug-clone-commits-in-original.md) from the controllers.
   A directory of release 0.2 has no such record, so it compares the controllers' witnessed addresses, and avoids only the runs that it has witnessed.
 - **Cost:** one file. At its first start after a move, a node asks only the controllers whether it is an old copy; the brokers challenge it when they connect.
-- **Limits:** a copy that keeps its address, or a controller's, is that node or an old copy of it. Two brokers that return to their former addresses without the controllers wait for each other, until `location` is deleted on one.
+- **Limit:** a copy that keeps its address, or a controller's, is that node or an old copy of it.
 - **Tests:** `RelocationTest`.

@@ -116,6 +116,16 @@ class RelocationTest {
     assertReplication();
   }
 
+  @Test
+  void brokersReturnToTheirFormerAddressesWithoutTheControllers() {
+    cluster.nodes.forEach(node -> restartNode(node, otherPort, otherPort));
+    assertReplication();
+
+    cluster.brokers.forEach(node -> restartNode(node, originalPort, otherPort));
+
+    assertReplication();
+  }
+
   private void listenAsOriginal(SimulatedNode node) throws IOException {
     SimulatedProcess process = scenario.context.simulator.startProcess(node.getHost(), 1);
     process.setLocalIdentity(node.getProcess().getIdentity());

@@ -16,19 +16,17 @@ import org.jspecify.annotations.Nullable;
  * have changed, it may be a clone, and the original cluster may still run at the addresses that it
  * remembers. It contacts none of them until that node has connected and reported that address.
  *
- * @param formerControllers the controllers before the last such change
  * @param formerAddresses the addresses not to contact, by node id
  * @param formerIncarnationIds the other nodes' last known runs before that change
- * @param isInferred whether the previous start recorded no location, so the addresses may only be
- *     spelled differently
+ * @param allowsNewRuns whether only those runs are avoided, because this cluster's own nodes may
+ *     have the former addresses
  */
 record Location(
     Address address,
     List<Controller> controllers,
-    List<Controller> formerControllers,
     Map<Integer, Address> formerAddresses,
     List<Long> formerIncarnationIds,
-    boolean isInferred) {
+    boolean allowsNewRuns) {
   static final RecordFile<Location> FILE = new RecordFile<>("location", Codec.of(Location.class));
 
   static Location deriveLocation(
@@ -43,43 +41,33 @@ record Location(
             .map(evidence -> evidence.incarnationId())
             .toList();
     if (previous == null) {
+      // Release 0.2 recorded no location, so the controllers may only be spelled differently.
       boolean knowsController =
           controllers.stream()
               .anyMatch(node -> node.address().equals(addresses.get(node.nodeId())));
       return new Location(
-          address,
-          controllers,
-          List.of(),
-          knowsController ? Map.of() : addresses,
-          incarnationIds,
-          true);
+          address, controllers, knowsController ? Map.of() : addresses, incarnationIds, true);
     }
+    // Two nodes that return to their former addresses must not wait for each other.
+    boolean hasReturned = address.equals(previous.formerAddresses.get(nodeId));
     if (address.equals(previous.address)
         || !Collections.disjoint(controllers, previous.controllers)) {
-      Map<Integer, Address> formerAddresses = new TreeMap<>(previous.formerAddresses);
-      formerAddresses.remove(nodeId, address);
       return new Location(
           address,
           controllers,
-          previous.formerControllers,
-          formerAddresses,
+          previous.formerAddresses,
           previous.formerIncarnationIds,
-          previous.isInferred);
-    }
-    if (!Collections.disjoint(controllers, previous.formerControllers)) {
-      // Two nodes that return to their former addresses must not wait for each other.
-      addresses.entrySet().removeAll(previous.formerAddresses.entrySet());
+          previous.allowsNewRuns || hasReturned);
     }
     // This node's HTTP service could choose its own former registration as a gateway.
     addresses.put(nodeId, previous.address);
-    return new Location(
-        address, controllers, previous.controllers, addresses, incarnationIds, false);
+    return new Location(address, controllers, addresses, incarnationIds, hasReturned);
   }
 
   boolean isFormerRegistration(BrokerMetadata broker) {
     long run = NodeIdentity.invalidateIncarnationId(broker.incarnationId());
     return broker.address().equals(formerAddresses.get(broker.nodeId()))
-        && (!isInferred
+        && (!allowsNewRuns
             || formerIncarnationIds.stream()
                 .anyMatch(id -> NodeIdentity.invalidateIncarnationId(id) == run));
   }
@@ -95,7 +83,6 @@ record Location(
     addresses.remove(node.nodeId(), nodeAddress);
     List<Long> incarnationIds =
         formerIncarnationIds.stream().filter(id -> id != node.incarnationId()).toList();
-    return new Location(
-        address, controllers, formerControllers, addresses, incarnationIds, isInferred);
+    return new Location(address, controllers, addresses, incarnationIds, allowsNewRuns);
   }
 }
