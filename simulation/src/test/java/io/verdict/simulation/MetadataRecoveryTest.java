@@ -551,6 +551,33 @@ class MetadataRecoveryTest {
         .isEqualTo(2 * RECORD_COUNT);
   }
 
+  @Test
+  void keepsReplicaOfAnIsolatedLeaderThatLearnsTheNewTermFirst() throws IOException {
+    int groupId = createTopicWithRecords("moved", 3);
+    SimulatedNode broker = registerBrokerInLostInterval();
+    List<SimulatedNode> hosts = scenario.cluster.getHosts(groupId);
+    hosts.get(0).killProcess();
+    int[] targetIds = {broker.getNodeId(), hosts.get(1).getNodeId(), hosts.get(2).getNodeId()};
+    waitFor(openAdmin().performOperationAsync(new ReassignPartition("moved", 0, targetIds)));
+    scenario.waitUntil(
+        Duration.ofMinutes(2), () -> broker.equals(scenario.cluster.findLeader(groupId)));
+    commitRecords("moved");
+    scenario.network.isolateHost(broker.getHost());
+    hosts.subList(1, 3).forEach(SimulatedNode::eraseDisk);
+    acceptDivergence(broker);
+    loseControllerMajority();
+    createProcedure().recoverCluster();
+
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof MetadataUpdate ? Duration.ofSeconds(1).toNanos() : 0);
+    scenario.network.healLinks();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(broker.findReplica(groupId)).isNull();
+    assertThat(countArchivedRecords(broker, groupId)).isEqualTo(2 * RECORD_COUNT);
+  }
+
   private static int countArchivedRecords(SimulatedNode broker, int groupId) throws IOException {
     List<Object> items = new ArrayList<>();
     for (String name : broker.disk.listDirectory("")) {

@@ -258,14 +258,15 @@ public final class Broker {
       }
       return;
     }
-    if (!isPlaced && partition != null && hasMissedRecovery(partition, placement)) {
-      archivePartition(partition);
-      return;
-    }
     if (!isPlaced) {
       // A node is added again only in a later epoch. A replica that has seen one may already be a
       // voter again; if it is not, that epoch's metadata deletes it.
-      if (partition == null || partition.getLeaderEpoch() <= placement.leaderEpoch()) {
+      if (partition == null || partition.getLeaderEpoch() > placement.leaderEpoch()) {
+        return;
+      }
+      if (hasMissedRecovery(partition.getReplica(), placement)) {
+        archivePartition(partition);
+      } else {
         deletePartition(groupId, ErrorCode.NOT_LEADER);
       }
       return;
@@ -304,10 +305,14 @@ public final class Broker {
     }
   }
 
-  /** The lost metadata may have used some of the epochs that the recovery skipped. */
-  private static boolean hasMissedRecovery(Partition partition, PartitionMetadata placement) {
-    return partition.getReplica().getLastIndex() > 0
-        && placement.leaderEpoch() - partition.getLeaderEpoch() >= Limits.SKIPPED_EPOCH_COUNT / 2;
+  /**
+   * Judges by the last entry, since any peer's message raises the current term. The lost metadata
+   * may have used some of the epochs that the recovery skipped.
+   */
+  private static boolean hasMissedRecovery(Replica replica, PartitionMetadata placement) {
+    long lastTerm = replica.getMaxEntryTerm(replica.getLastIndex());
+    return replica.getLastIndex() > 0
+        && placement.leaderEpoch() - lastTerm >= Limits.SKIPPED_EPOCH_COUNT / 2;
   }
 
   private void archivePartition(Partition partition) {
