@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator changes between two requests of one operation. */
 class CoordinatorChangeTest {
@@ -78,6 +79,27 @@ class CoordinatorChangeTest {
     listedIds.addAll(listGroups(previousId));
 
     assertThat(listedIds).contains(GROUP);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "refused-async-commit-undoes-transaction: the retry equals a deliberate rewind",
+      withExceptions = AssertionError.class)
+  void commitRetriedAtTheNextCoordinatorKeepsALaterTransactionsOffset() {
+    fixture.commitOffset(1);
+    int previousId = fixture.findCoordinator();
+    fixture.getProcess(previousId).pause();
+    var unused =
+        fixture.sendRequest(previousId, GroupFixture.createCommit(GroupFixture.TOPIC, 2, ""), 9);
+    fixture.waitForOtherCoordinator(previousId);
+    var transaction = fixture.openKafkaProducer("id", 60_000);
+    fixture.sendOffset(transaction, GroupFixture.Member.NONE, 3);
+    fixture.endTransaction(transaction, /* commit= */ true);
+
+    fixture.clientSoftwareName = "librdkafka";
+    fixture.commitOffset(2);
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(3);
   }
 
   @Test

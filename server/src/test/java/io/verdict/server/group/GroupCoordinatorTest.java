@@ -231,7 +231,6 @@ class GroupCoordinatorTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(-1);
   }
 
-  /** A proxy may have held both the connection and its first request for any time. */
   @Test
   void keepsReadingBehindACommit() {
     fixture.commitOffset(1);
@@ -241,6 +240,7 @@ class GroupCoordinatorTest {
     assertThat(fixture.hasSuspendedReading).isFalse();
   }
 
+  /** A proxy may have held both the connection and its first request for any time. */
   @Test
   void refusesAFirstRequestThatMayPrecedeALaterJoin() {
     sendHeartbeat(createJoin("member").setSubscribedTopicNames(List.of(TOPIC)));
