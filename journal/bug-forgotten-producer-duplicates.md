@@ -13,6 +13,10 @@ The clients' default delivery timeouts, 2 and 5 minutes, exclude the case.
 - A retry that is found leaves its producer unknown, so a new batch behind it has a gap, which is fatal for librdkafka. A gap is therefore retriable
   if the preceding batch was unanswered at its arrival and has succeeded since.
 
+**Cost.** Only a partition that has forgotten a producer searches, once at a time for each producer. There, 90 new producers with old timestamps that started together needed 17 s
+for their first ten records each, about 0.2 s per producer. A reviewer measured 0.5 s in total without the search. A time of issue in the producer id would exempt new producers, but
+leave fewer random bits, and a collision can lose a batch.
+
 **No complete fix exists.** Producer ids are unlimited and never closed, so bounded storage must forget some. Once retention or compaction has also removed the original,
 the retry and the partition are the same as for a batch whose first copy never arrived. Refusing both does not help: after a sequence error the Java client sends the batch
 again under a new epoch, and any other error loses the batch that never arrived.

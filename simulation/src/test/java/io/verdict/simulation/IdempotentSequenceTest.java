@@ -110,12 +110,14 @@ class IdempotentSequenceTest {
   }
 
   /** The retry leaves its producer unknown, and librdkafka takes a sequence error as fatal. */
-  @Test
-  void newBatchBehindAForgottenProducersRetryIsRetriable() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, Long.MAX_VALUE})
+  void newBatchBehindAForgottenProducersRetryIsRetriable(long timestamp) {
     writeBatchAndExpireProducer();
     List<Errors> errors = new ArrayList<>();
     // Two batches of one request are in flight together, as pipelined ones are.
     ProduceRequestData request = createProduce(0);
+    record = new SimpleRecord(timestamp, new byte[1]);
     request
         .topicData()
         .iterator()

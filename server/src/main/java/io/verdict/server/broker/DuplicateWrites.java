@@ -36,8 +36,14 @@ final class DuplicateWrites {
       return;
     }
     long producerKey = new SequenceOwner.Idempotent(header.producerId()).getKey();
-    if (Objects.requireNonNull(partition.getLeader()).getSequenceState(producerKey) != null) {
+    PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
+    if (leader.getSequenceState(producerKey) != null) {
       onAbsent.run();
+      return;
+    }
+    if (!leader.searchedProducerKeys.add(producerKey)) {
+      // A pipelined batch's retry needs no search once the first batch is appended.
+      callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
       return;
     }
     // A later write may be uncommitted, and the sequence state covers it.
@@ -54,6 +60,7 @@ final class DuplicateWrites {
                     && (write.getSequence() & Integer.MAX_VALUE) == header.baseSequence()
                     && RecordBatches.haveSameRecords(write.getBatch(), ByteBuffer.wrap(batch)),
             (original, isComplete) -> {
+              leader.searchedProducerKeys.remove(producerKey);
               if (original != null) {
                 callback.onComplete(ErrorCode.NONE, original.getBaseOffset());
               } else if (isComplete) {

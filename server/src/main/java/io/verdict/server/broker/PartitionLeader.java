@@ -8,7 +8,9 @@ import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -24,6 +26,10 @@ final class PartitionLeader {
   final PartitionDeferrals deferrals;
   final WriteLocator locator;
   final PartitionCleaner cleaner;
+
+  /** The keys of the unknown producers for which the log is being searched. */
+  final Set<Long> searchedProducerKeys = new HashSet<>();
+
   private final BrokerContext context;
   private final Replica replica;
   private final Partition partition;
