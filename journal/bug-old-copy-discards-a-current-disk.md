@@ -10,5 +10,5 @@
 - **Cost:** a message of wire version 3. A group whose majority needs the votes of such a directory needs `verdict recover`, which can continue from the kept log.
 - **Second fix:** a restarted witness knows the replacement only from its disk, which may itself be an old copy. Such notices count if they come from a majority of the controllers, and the starting directory cannot be one that has just joined: it founded the cluster, or knows only other directories of those controllers.
 - **Open:** with fewer, the start cannot be decided. If A and B of three nodes each know only another directory of the other, and C is down, both have the same view whichever is the copy. A new id for both takes the current
-  directory's votes, which is the same harm.
+  directory's votes, which is the same harm. A reviewer also lost the majority in one of two runs that started all nodes at once, which is not explained.
 - **Test:** `NodeIdentityTest`: `keepsItsMajorityWhenCopiesOfTwoReplacedDisksReturn`, `keepsItsMajorityWhenCopiesReturnAfterARestartOfTheWitnesses`; `keepsItsMajorityWhenACopyReturnsToOneRestartedWitness` is expected to fail.

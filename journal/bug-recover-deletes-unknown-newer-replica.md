@@ -6,6 +6,6 @@
 - **Fix:** a partition whose surviving voters are no majority stays unlocated until it has a leader. If a broker returns with a newer log first, the partition continues there. Otherwise the next run of `recover` lists it, since a voter whose node holds another generation of the replica now counts as lost.
 - **Second fix:** once `recover` has continued from the outdated replica, the two logs have diverged under one group id. A broker therefore moves an unplaced replica to `suspect-group-*` if its epoch shows that it missed a recovery or a restore (`LogArchive`).
   Rejected: keeping it in place, where a later reassignment would mix the logs; and serving it as `__recovered-N`, since storage cannot move a log to another id.
-- **Cost:** the second run, if that broker is gone. Two unreleased messages carry the generations. The directory needs hard links, occupies its space until the operator deletes it, and is not readable by consumers.
+- **Cost:** the second run, if that broker is gone. Two unreleased messages carry the generations. The directory occupies its space until the operator deletes it, and is not readable by consumers.
 - **Test:** `MetadataRecoveryTest`: `keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor`, `secondRunContinuesFromTheOutdatedSurvivor`, and `keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued`, which now counts the records on disk instead of expecting an open replica.
   `NodeStorageTest.powerLossDuringArchivalLeavesTheLogOrItsArchive`.

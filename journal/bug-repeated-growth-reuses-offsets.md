@@ -1,9 +1,9 @@
-# A partition that was added again after a restore reused offsets
+# A partition that was added again after a restore reused offsets (partly open)
 
 - **Found by:** a reviewer of [an earlier fix](bug-restore-reuses-offsets.md), by reading.
 - **Showed:** in the simulator, a topic grew after the backup, and again after the restore. The new partition started at offset 0 and epoch 1 under the same topic id, so nothing told a reader that its stored offset was from a lost log.
 - **Cause:** only the partitions in the surviving metadata skipped epochs and offsets.
 - **Fix:** once a topic's epochs have been skipped, its new partitions start at its lowest epoch, which gives them the offset gap.
 - **Cost:** such partitions start at about 1.8e15. So do those of a topic whose every partition has had 10,000 leaders.
-- **Not changed:** a topic that is created again starts at 0. It has a new topic id, as after any deletion. Nothing that survives names the lost topics, so a gap would have to apply to every future topic.
-- **Test:** `RestoredMetadataTest.repeatedGrowthReusesNoOffsetOrEpochOfALostPartition`.
+- **Open:** a topic that is created again starts at 0. It has a new topic id, as after any deletion. Nothing that survives names the lost topics, so a gap would have to apply to every future topic. That was not built, since it stalls readers that advance by fixed offset ranges.
+- **Test:** `RestoredMetadataTest.repeatedGrowthReusesNoOffsetOrEpochOfALostPartition`; `recreatedTopicReusesNoOffsetOfALostRecord` is expected to fail.

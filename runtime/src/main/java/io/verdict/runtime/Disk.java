@@ -21,7 +21,10 @@ public interface Disk {
   /** Atomically renames a file or directory, replacing a file at {@code targetPath}. */
   void rename(String sourcePath, String targetPath) throws IOException;
 
-  /** Creates the hard link {@code linkPath}, and its parents, to the file {@code sourcePath}. */
+  /**
+   * Creates the hard link {@code linkPath}, and its parents, to the file {@code sourcePath}. It
+   * copies the file if the file system refuses the link.
+   */
   void createLink(String sourcePath, String linkPath) throws IOException;
 
   /** Deletes a file, or a directory and its contents, if it exists. */

@@ -122,7 +122,11 @@ public final class FileDisk implements Disk, Closeable {
     Path link = resolvePath(linkPath);
     try {
       MoreFiles.createParentDirectories(link);
-      Files.createLink(link, resolvePath(sourcePath));
+      try {
+        Files.createLink(link, resolvePath(sourcePath));
+      } catch (IOException | UnsupportedOperationException linkFailure) {
+        Files.copy(resolvePath(sourcePath), link);
+      }
     } catch (IOException failure) {
       throw classifyFailure(link, failure);
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's clients ignore a leader whose epoch is below one that they have seen. */
 class RestoredMetadataTest {
@@ -96,6 +97,22 @@ class RestoredMetadataTest {
       assertThat(added.getLeaderEpoch()).isGreaterThan(lost.getLeaderEpoch());
       lost = added;
     }
+  }
+
+  @Test
+  @ExpectedToFail("repeated-growth-reuses-offsets: nothing that survives names a lost topic")
+  void recreatedTopicReusesNoOffsetOfALostRecord() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    restartNodes();
+    clients.createTopic();
+    long lostOffset = commitRecord(clients, "lost");
+
+    backup.replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+    clients.createTopic();
+
+    assertThat(commitRecord(clients, "restored")).isGreaterThan(lostOffset);
   }
 
   /** Returns the leader of the new second partition of {@code topic}. */

@@ -19,8 +19,11 @@ final class LogArchive {
     String prefix = directory + "/";
     disk.delete(directory);
     for (SegmentInfo segment : group.segments()) {
+      if (!disk.exists(segment.getPath())) {
+        continue; // A reader of the archive reports it.
+      }
       disk.createLink(segment.getPath(), prefix + segment.getPath());
-      try (Disk.File file = disk.openFile(segment.getPath())) {
+      try (Disk.File file = disk.openFile(prefix + segment.getPath())) {
         file.sync();
       }
     }

@@ -244,6 +244,22 @@ final class NodeStorageTest {
   }
 
   @Test
+  void archivesALogWithAMissingSegment() throws IOException {
+    StorageFixture archiving = new StorageFixture();
+    archiving.restart(StorageConfig.TINY);
+    archiving.commitEntries(100);
+    archiving.waitForCheckpoint();
+    archiving.disk.delete("segments/" + archiving.disk.listDirectory("segments").get(0));
+    List<String> remainingNames = archiving.disk.listDirectory("segments");
+
+    archiving.store.archiveLog(StorageFixture.GROUP_ID, "archive", () -> {});
+    archiving.simulator.runFor(StorageConfig.TINY.checkpointInterval());
+
+    assertThat(archiving.store.getLogs()).isEmpty();
+    assertThat(archiving.disk.listDirectory("archive/segments")).isEqualTo(remainingNames);
+  }
+
+  @Test
   void powerLossDuringArchivalLeavesTheLogOrItsArchive() throws IOException {
     for (int operationCount = 0; operationCount < 100; operationCount++) {
       StorageFixture archiving = new StorageFixture();
