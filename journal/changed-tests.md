@@ -81,6 +81,9 @@ An independent tester checked each.
 | `fencing.scenario` and `late-write.scenario` expect a late batch's refusal | Stricter |
 | `ExternalClientsIT.kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged` uses a plain producer instead of an idempotent one, and `kafkajsGetsNoRejectionOfAnIdempotentCall` accepts a resolved call with 2 of 4 records stored (ac7095a) | Weaker: the rejection was [withdrawn for idempotent producers](bug-kafkajs-retry-drops-moved-partition.md), and no test showed their loss. `kafkajsDropsNothingOfAnIdempotentCall` now does, and is expected to fail |
 
+Seed 80000676 failed at 79b4eaa because the simulator dropped a controller's key stores when its directory id was renewed, whereas a real node keeps `state/`.
+The simulator now drops them only when the logs are set aside. No check changed.
+
 ## The independent check, repeated
 
 `BROKER_COUNT=3 DURATION_SECONDS=300 independent-check/run-faults crashes DIR --rate 60 --threads 60 --partitions 9` ran once, shortly before the release, on a busy machine. It passed, and

@@ -37,8 +37,8 @@ final class SimulatedNode {
   private final RunContext context;
   private ComponentConfigs components;
 
-  /** The stores are not files of the disk, so the directory id ties them to its contents. */
-  private Map<Long, SimulatedKeyValueStores> storesByDirectoryId = new TreeMap<>();
+  /** The stores are not files of the disk, so {@link #countDiscardedLogs} ties them to its logs. */
+  private Map<Long, SimulatedKeyValueStores> storesByGeneration = new TreeMap<>();
 
   private @Nullable SimulatedProcess process;
   private @Nullable KafkaNode kafkaNode;
@@ -50,7 +50,7 @@ final class SimulatedNode {
   private final Set<String> expectedHaltCauses = new TreeSet<>();
 
   /** A copy of a data directory. */
-  record Backup(SimulatedDisk disk, Map<Long, SimulatedKeyValueStores> storesByDirectoryId) {}
+  record Backup(SimulatedDisk disk, Map<Long, SimulatedKeyValueStores> storesByGeneration) {}
 
   SimulatedNode(RunContext context, NodeConfig config, ComponentConfigs components) {
     this.context = context;
@@ -144,9 +144,9 @@ final class SimulatedNode {
   private void startNode(SimulatedProcess started) {
     KeyValueStore.Factory stores =
         shard ->
-            storesByDirectoryId
+            storesByGeneration
                 .computeIfAbsent(
-                    getDirectoryId(), directoryId -> new SimulatedKeyValueStores(context.random))
+                    countDiscardedLogs(), generation -> new SimulatedKeyValueStores(context.random))
                 .openStore(shard);
     Node node;
     try {
@@ -198,14 +198,19 @@ final class SimulatedNode {
     context.incrementCounter("halt: " + cause);
   }
 
+  /** A real store is set aside with the logs. A new directory id alone keeps both. */
+  private long countDiscardedLogs() {
+    return disk.listFiles().stream().filter(path -> path.matches("suspect-[^/]+/identity")).count();
+  }
+
   Backup createBackup() {
-    return new Backup(disk.createCopy(), copyStores(storesByDirectoryId));
+    return new Backup(disk.createCopy(), copyStores(storesByGeneration));
   }
 
   void restoreBackup(Backup backup) {
     killProcess();
     disk.restoreFrom(backup.disk());
-    storesByDirectoryId = copyStores(backup.storesByDirectoryId());
+    storesByGeneration = copyStores(backup.storesByGeneration());
   }
 
   void eraseDisk() {
@@ -215,7 +220,7 @@ final class SimulatedNode {
   private static Map<Long, SimulatedKeyValueStores> copyStores(
       Map<Long, SimulatedKeyValueStores> source) {
     Map<Long, SimulatedKeyValueStores> copy = new TreeMap<>();
-    source.forEach((directoryId, stores) -> copy.put(directoryId, stores.createCopy()));
+    source.forEach((generation, stores) -> copy.put(generation, stores.createCopy()));
     return copy;
   }
 
