@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,34 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
 
     assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(fetchOffset(other)).isEqualTo(4);
+  }
+
+  @Test
+  void retriedCommitAppliesThePartitionsThatNoTransactionWrote() {
+    BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    commitOffset(other);
+    InitProducerIdResponseData producer = other.initializeProducer("id");
+    SimulatedSocket socket = connectToCoordinator("librdkafka");
+    commitOffset(other);
+    OffsetCommitRequestData commit = KafkaRequests.createOffsetCommit(GROUP_ID, 2);
+    var secondTopic = KafkaRequests.createOffsetCommit(GROUP_ID, 7).topics().get(0);
+    commit.setTopics(List.of(commit.topics().get(0), secondTopic.setName(Topics.PERMANENT.get(1))));
+    sendRequest(socket, commit);
+    scenario.runFor(Duration.ofMillis(100));
+    sendTransactionalOffset(other, producer, 3);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    other.endTransaction("id", producer, /* isCommit= */ true);
+
+    sendRequest(socket, commit);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    var response =
+        (OffsetFetchResponse)
+            other.callCoordinator(
+                CoordinatorType.GROUP, GROUP_ID, KafkaRequests.createOffsetFetch(GROUP_ID));
+    assertThat(response.data().groups().get(0).topics())
+        .extracting(topic -> topic.partitions().get(0).committedOffset())
+        .containsExactlyInAnyOrder(3L, 7L);
   }
 
   @Test

@@ -76,7 +76,10 @@ final class GroupLister implements ClusterView.Listener {
         new ResponseCollector<>(
             groupIds.length,
             parts -> {
-              boolean mayLackBroker = prefersErrors && mayLackNewCoordinator(connection);
+              boolean mayLackBroker =
+                  prefersErrors
+                      && lossesByGroupId.keySet().stream()
+                          .anyMatch(groupId -> mayLackNewCoordinator(connection, groupId));
               if (mayLackBroker
                   || (prefersErrors
                       && lossesByGroupId.keySet().stream().anyMatch(this::wasLedDuringListing))) {
@@ -95,7 +98,9 @@ final class GroupLister implements ClusterView.Listener {
     for (int groupId : groupIds) {
       directory.listGroups(
           groupId,
-          listsAllGroups || (!prefersErrors && wasLedDuringListing(groupId)),
+          listsAllGroups
+              || (!prefersErrors && wasLedDuringListing(groupId))
+              || (ignoresErrors && mayLackNewCoordinator(connection, groupId)),
           collector.addPart(
               error -> {
                 response.setErrorCode(INCOMPLETE_LIST.code());
@@ -131,13 +136,12 @@ final class GroupLister implements ClusterView.Listener {
     return ledGroupIds.contains(groupId) || (loss != null && getAgeNanos(loss) < maxListingNanos);
   }
 
-  private boolean mayLackNewCoordinator(KafkaConnection connection) {
+  private boolean mayLackNewCoordinator(KafkaConnection connection, int groupId) {
+    LeadershipLoss loss = lossesByGroupId.get(groupId);
     return connection.isLibrdkafka()
-        && lossesByGroupId.values().stream()
-            .anyMatch(
-                loss ->
-                    loss.monotonicNanos() > connection.getSendTime().getAcceptNanos()
-                        && getAgeNanos(loss) < LIBRDKAFKA_REFRESH_NANOS);
+        && loss != null
+        && loss.monotonicNanos() > connection.getSendTime().getAcceptNanos()
+        && getAgeNanos(loss) < LIBRDKAFKA_REFRESH_NANOS;
   }
 
   private long getAgeNanos(LeadershipLoss loss) {

@@ -6,13 +6,19 @@ import io.verdict.server.group.PartitionCoordinator.WriteOperation;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.SendTimeBounds;
 import io.verdict.server.kafka.connection.SendTimeBounds.Bound;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,27 +135,52 @@ final class OffsetChange<T> {
       contention.startTracking();
     }
     long latestSendNanos = isFromMember ? attempt.firstArrivalNanos() : arrivalNanos;
+    long sessionId = orderIfOpen.sessionId();
+    List<CoordinatorRecord> records = new ArrayList<>();
+    Set<TopicPartition> refusedPartitions = new HashSet<>();
+    for (CoordinatorRecord record : changes.records()) {
+      if (contention.isSuperseded(record.key(), sessionId, latestSendNanos)) {
+        continue;
+      }
+      // A non-member's retry may be an admin client's new call, which must not succeed unapplied.
+      if (!isFromMember
+          && attempt.number() > 1
+          && record.key() instanceof OffsetCommitKey key
+          && contention.mayBeSupersededByItsApplication(
+              key, sessionId, attempt.firstArrivalNanos())) {
+        refusedPartitions.add(new TopicPartition(key.topic(), key.partition()));
+      } else {
+        records.add(record);
+      }
+    }
+    if (!refusedPartitions.isEmpty()) {
+      hasConflict = true;
+      setConflictErrors((OffsetCommitResponseData) changes.response(), refusedPartitions);
+    }
     CompletableFuture<Void> appendFuture = new CompletableFuture<>();
     var remaining =
         new CoordinatorResult<>(
-            changes.records().stream()
-                .filter(
-                    record ->
-                        !contention.isSuperseded(
-                            record.key(), orderIfOpen.sessionId(), latestSendNanos))
-                .toList(),
-            changes.response(),
-            appendFuture,
-            changes.replayRecords(),
-            changes.isAtomic());
+            records, changes.response(), appendFuture, changes.replayRecords(), changes.isAtomic());
     appendFuture.thenRun(
         () ->
             contention.trackCommit(
                 GroupConflicts.listOffsetKeys(remaining),
-                orderIfOpen.sessionId(),
+                sessionId,
                 attempt.firstArrivalNanos(),
                 earliestSendNanos));
     return remaining;
+  }
+
+  private static void setConflictErrors(
+      OffsetCommitResponseData response, Set<TopicPartition> refusedPartitions) {
+    for (var topic : response.topics()) {
+      for (var partition : topic.partitions()) {
+        if (refusedPartitions.contains(
+            new TopicPartition(topic.name(), partition.partitionIndex()))) {
+          partition.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        }
+      }
+    }
   }
 
   /**
@@ -171,17 +202,7 @@ final class OffsetChange<T> {
         isCommit
             && (hasWaited || attempt.number() > 1)
             && contention.hasPendingWrite(keys, attempt.firstArrivalNanos());
-    // Without a membership it may be an admin client's new call, which must not succeed unapplied.
-    boolean mayBeOutdatedRetry =
-        !isFromMember
-            && attempt.number() > 1
-            && keys.stream()
-                .anyMatch(
-                    key ->
-                        contention.mayBeSupersededByItsApplication(
-                            key, order.sessionId(), attempt.firstArrivalNanos()));
-    boolean mayUndoLaterWrite = hasLaterPendingWrite || mayBeOutdatedRetry;
-    if (!isReserved && !mayUndoLaterWrite && conflicts.tryAdmitChanges(keys, order)) {
+    if (!isReserved && !hasLaterPendingWrite && conflicts.tryAdmitChanges(keys, order)) {
       return changes;
     }
     boolean awaitsLaterCommit =
@@ -192,7 +213,7 @@ final class OffsetChange<T> {
     hasConflict = true;
     needsWait =
         awaitsLaterCommit
-            || (!hasWaited && !mayUndoLaterWrite && !conflicts.hasConflict(keys, orderIfOpen));
+            || (!hasWaited && !hasLaterPendingWrite && !conflicts.hasConflict(keys, orderIfOpen));
     if (needsWait) {
       contention.startTracking();
     }

@@ -86,6 +86,7 @@ final class GroupFixture {
   String clientSoftwareName = "";
   int correlationId = 1;
   int pipelinedCopyCount = 1;
+  long requestDelayNanos = 1;
   boolean hasSuspendedReading;
   private final SimulatedProcess[] processes = new SimulatedProcess[NODE_COUNT];
   private final SimulatedDisk[] disks = new SimulatedDisk[NODE_COUNT];
@@ -243,7 +244,8 @@ final class GroupFixture {
           public void sendResponse(ByteBuffer response) {
             if (response.getInt(response.position()) != header.correlationId()) {
               for (int index = 0; index < pipelinedCopyCount; index++) {
-                loop.schedule(1, () -> connection.join().receiveRequest(frame.duplicate()));
+                loop.schedule(
+                    requestDelayNanos, () -> connection.join().receiveRequest(frame.duplicate()));
               }
               return;
             }

@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -102,6 +103,25 @@ class GroupListingTest {
 
     assertThat(response.errorCode()).isZero();
     assertThat(response.groups()).extracting(ListedGroup::groupId).contains(GROUP);
+  }
+
+  @Test
+  void legacyLibrdkafkaListingIncludesPartitionsLostSinceItsConnectionOpened() {
+    fixture.clientSoftwareName = LIBRDKAFKA;
+    Duration requestDelay = Duration.ofSeconds(25);
+    fixture.requestDelayNanos = requestDelay.toNanos();
+    CompletableFuture<ListGroupsResponseData> responseFuture =
+        fixture.sendRequest(coordinatorId, request, 0);
+    fixture.awaitResult(
+        fixture.admin.performOperationAsync(
+            new ReassignPartition(
+                OffsetsTopic.NAME, getPartitionIndex(GROUP), new int[] {coordinatorId % 3 + 1})));
+    fixture.simulator.runFor(requestDelay);
+
+    ListGroupsResponseData response = fixture.awaitResult(responseFuture);
+
+    assertThat(response.errorCode()).isZero();
+    assertThat(response.groups()).extracting(ListedGroup::groupId).containsExactly(GROUP);
   }
 
   @Test
