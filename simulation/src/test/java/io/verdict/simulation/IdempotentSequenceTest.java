@@ -92,6 +92,21 @@ class IdempotentSequenceTest {
   }
 
   @Test
+  @ExpectedToFail("outlier-batch-misleads-retry-bisection: a step reads only one large write")
+  void retryOfAForgottenProducerIsWrittenOnceAfterALargeBatchWithAFutureTimestamp() {
+    producerId = 6;
+    for (int sequence = 0; sequence < 69; sequence++) {
+      boolean isOutlier = sequence >= 44 && sequence <= 46;
+      record = new SimpleRecord(isOutlier ? 1_000 : 1, new byte[sequence < 44 ? 1 : 900_000]);
+      assertThat(sendBatch(getLeader(), sequence)).isEqualTo(Errors.NONE);
+    }
+    producerId = 5;
+    record = new SimpleRecord(30, new byte[1]);
+    addOtherProducers();
+    checkRetryAfterExpirationTime();
+  }
+
+  @Test
   @ExpectedToFail("forgotten-producer-duplicates: the partition has no trace of the original")
   void retryOfAForgottenProducersDeletedBatchIsWrittenOnce() {
     configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
 import io.verdict.server.node.NodeConfig;
 import io.verdict.testkit.simulator.SimulatedProcess;
 import java.io.IOException;
@@ -124,6 +125,27 @@ class RelocationTest {
     cluster.brokers.forEach(node -> restartNode(node, originalPort, otherPort));
 
     assertReplication();
+  }
+
+  /** A controller that has just changed its address takes every run for a former one. */
+  @Test
+  void brokerThatStartsWithMovedControllersReachesRunningBrokers() {
+    SimulatedNode startingBroker = cluster.brokers.get(0);
+    cluster.controllers.forEach(node -> restartNode(node, otherPort, otherPort));
+    restartNode(startingBroker, originalPort, otherPort);
+    scenario.runFor(ofSeconds(10));
+
+    var context = startingBroker.getLoops().get(0).context();
+    List<Connection> connections = new ArrayList<>();
+    context
+        .loop()
+        .execute(
+            () ->
+                connections.add(
+                    context.cluster().getConnection(cluster.brokers.get(1).getNodeId(), 0)));
+    scenario.runFor(ofSeconds(1));
+
+    assertThat(connections).singleElement().isNotNull();
   }
 
   private void listenAsOriginal(SimulatedNode node) throws IOException {

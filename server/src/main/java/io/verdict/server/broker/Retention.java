@@ -79,14 +79,14 @@ final class Retention {
         });
 
     deleteSegments(segments, 1, 0);
-    if (replica.isDiskFull() && segments.size() > 1 && nowMillis >= nextLeaderQueryMillis) {
-      nextLeaderQueryMillis = nowMillis + MIN_PEER_QUERY_INTERVAL_MILLIS;
-      replica.requestLeaderBaseIndex(this::followLeaderDeletion);
-    }
     CompactedLog compactedLog = partition.getState().compactedLog;
     if (config.isCompacted() || compactedLog.hasChunks()) {
       // A segment's size and age do not describe the chunks in it, so the leader expires records.
       return;
+    }
+    if (replica.isDiskFull() && segments.size() > 1 && nowMillis >= nextLeaderQueryMillis) {
+      nextLeaderQueryMillis = nowMillis + MIN_PEER_QUERY_INTERVAL_MILLIS;
+      replica.requestLeaderBaseIndex(this::followLeaderDeletion);
     }
     long[] sizes = segments.stream().mapToLong(Segment::entryBytes).toArray();
     long appendedChunkBytes = compactedLog.getAppendedBytes();
@@ -111,7 +111,8 @@ final class Retention {
 
   /**
    * A full follower refuses every entry, also one that would free its space. So it deletes what its
-   * leader has deleted, which leaves it as if it had started from the leader's snapshot.
+   * leader has deleted, which leaves it as if it had started from the leader's snapshot. Not so for
+   * a compacted partition, whose leader may have copied live records to the refused entries.
    */
   private void followLeaderDeletion(long baseIndex) {
     if (partition.isDeleted()) {

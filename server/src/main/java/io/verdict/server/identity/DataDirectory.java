@@ -121,6 +121,13 @@ public final class DataDirectory {
     excludedIncarnationIds.add(NodeIdentity.invalidateIncarnationId(otherIncarnationId));
   }
 
+  /** A run that has connected to this node belongs to its cluster, unless it precedes a backup. */
+  void admitRun(long otherIncarnationId) {
+    if (!isBackupRun(otherIncarnationId) && excludedIncarnationIds.remove(otherIncarnationId)) {
+      excludedIncarnationIds.remove(NodeIdentity.invalidateIncarnationId(otherIncarnationId));
+    }
+  }
+
   /** Records that this run is about to exit, for {@code verdict backup verify}. */
   public void markStopped() throws IOException {
     StopMarker.FILE.writeRecord(disk, new StopMarker(incarnationId));

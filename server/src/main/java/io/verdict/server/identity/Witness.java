@@ -262,6 +262,7 @@ public final class Witness implements PositionWitness {
 
   private void handleReport(Connection connection, PositionReport report) {
     conflicts.clearConflict(connection);
+    directory.admitRun(getNode(connection).incarnationId());
     store.recordAddress(getNode(connection), report.address());
     recordPosition(connection, report.position());
   }
