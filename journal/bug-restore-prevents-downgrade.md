@@ -9,4 +9,6 @@
 - **Cost:** a restore by this release ends the option of a rolling downgrade to 0.1.
 - **Conflict of promises:** release 0.2 promised both that downgrade, and `OUTCOME_LOST` after a restore at version 1. Release 0.1 has no such answer, and would resolve a lost
   commit as `ABORTED`. That an answer never becomes its opposite is the stronger promise.
+- **Still open:** in one run of the tester's script on a busy machine, `health` passed directly after the restore and still reported version 1. Release 0.1 was then refused, and no node halted.
+  The cause was not isolated, so no test shows it.
 - **Test:** `LossVersionTest.restoreEndsVersion1AndItsLossNeedsNoAcknowledgementAfterAnUpgrade`.
