@@ -106,12 +106,13 @@ final class RecoverCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>();
     for (Survivor survivor : report.survivors()) {
       lines.add(
-          "Group %d lost nodes %s; node %d has its log up to index %d."
+          "Group %d lost nodes %s; node %d has its log up to index %d%s."
               .formatted(
                   survivor.groupId(),
                   survivor.lostNodeIds(),
                   survivor.nodeId(),
-                  survivor.lastIndex()));
+                  survivor.lastIndex(),
+                  describeLogState(survivor.logState())));
     }
     addLines(
         lines,
@@ -144,6 +145,15 @@ final class RecoverCommand implements Callable<Integer> {
               : "Nothing changed; add --accept-data-loss to recover.");
     }
     return String.join("\n", lines);
+  }
+
+  private static String describeLogState(RecoveryProcedure.LogState state) {
+    return switch (state) {
+      case COMPLETE -> "";
+      case INCOMPLETE -> ", but lacks compacted records, so keys of any age may be lost";
+      case SUPERSEDED ->
+          ", but lacks compacted records that another node has, so it moves its log to suspect-group-*";
+    };
   }
 
   private static void addLines(

@@ -152,6 +152,13 @@ final class OutcomeClients {
   /** Returns how many records a consumer gets from the first MiB of a partition. */
   int countRecords(int groupId) {
     Partition partition = scenario.cluster.findLeader(groupId).findPartition(groupId);
+    return readBatches(groupId, partition.getLogStartOffset()).batches().stream()
+        .mapToInt(batch -> Iterables.size(MemoryRecords.readableRecords(batch).records()))
+        .sum();
+  }
+
+  ReadResult readBatches(int groupId, long offset) {
+    Partition partition = scenario.cluster.findLeader(groupId).findPartition(groupId);
     CompletableFuture<ReadResult> result = new CompletableFuture<>();
     scenario.cluster.findLeader(groupId).getLoops().stream()
         .map(NodeLoop::context)
@@ -162,13 +169,8 @@ final class OutcomeClients {
                     .loop()
                     .execute(
                         () ->
-                            partition
-                                .getReader()
-                                .readBatches(
-                                    partition.getLogStartOffset(), 1 << 20, result::complete)));
-    return waitFor(result).batches().stream()
-        .mapToInt(batch -> Iterables.size(MemoryRecords.readableRecords(batch).records()))
-        .sum();
+                            partition.getReader().readBatches(offset, 1 << 20, result::complete)));
+    return waitFor(result);
   }
 
   ClusterLoss getLoss() {

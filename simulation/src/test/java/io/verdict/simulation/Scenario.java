@@ -74,6 +74,10 @@ final class Scenario {
 
   /** Limits each append, and the entries in flight to a follower, to {@code maxBytes}. */
   static Scenario startClusterWithSmallAppends(int maxBytes) {
+    return startClusterWithSmallAppends(3, maxBytes);
+  }
+
+  static Scenario startClusterWithSmallAppends(int brokerCount, int maxBytes) {
     ComponentConfigs defaults = ClusterPlan.createDefault(3, 3, 1).components();
     RaftConfig raft = defaults.raft();
     RaftConfig limited =
@@ -87,7 +91,7 @@ final class Scenario {
     return startCluster(
         new ClusterPlan(
             3,
-            3,
+            brokerCount,
             0,
             1,
             1,

@@ -77,12 +77,15 @@ public sealed interface NodeMessage extends Message {
    * compared the replicas, so the receiver's need not be voters.
    *
    * @param generationsByGroupId for each listed group, the generation of some nodes' replicas, by
-   *     node id. A voter of another generation is lost too
+   *     node id. A voter of another generation is lost too. The receiver archives its own replica
+   *     if that is incomplete and has {@link #ARCHIVED_GENERATION} here
    */
   @Tag(20)
   record RecoverListedGroups(
       RecoverGroups request, Map<Integer, Map<Integer, Long>> generationsByGroupId)
-      implements NodeMessage {}
+      implements NodeMessage {
+    public static final long ARCHIVED_GENERATION = -1;
+  }
 
   /** Asks the receiving node for its replicas. It needs wire version 3. */
   @Tag(21)
@@ -104,6 +107,8 @@ public sealed interface NodeMessage extends Message {
    * @param generation differs from that of a replica that this directory has deleted
    * @param voter whether it is a voter of the latest membership in its log
    * @param memberIds the nodes of that membership
+   * @param incomplete whether it has a snapshot without all of the compacted records before it
+   * @param firstMissingOffset the offset below which it has every retained record
    */
   record StoredReplica(
       int groupId,
@@ -113,7 +118,9 @@ public sealed interface NodeMessage extends Message {
       long lastIndex,
       long lastTerm,
       boolean voter,
-      List<Integer> memberIds) {}
+      List<Integer> memberIds,
+      boolean incomplete,
+      long firstMissingOffset) {}
 
   /** Needs wire version 3. */
   @Tag(40)

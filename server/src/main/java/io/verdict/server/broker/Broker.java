@@ -11,6 +11,7 @@ import io.verdict.protocol.message.BrokerMessage.Write;
 import io.verdict.protocol.message.CoordinatorMessage.ProducerStatus;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.EvidenceMessage.Evidence;
+import io.verdict.protocol.message.NodeMessage.RecoverListedGroups;
 import io.verdict.protocol.message.TraceMessage.Stage;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
@@ -29,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -313,6 +315,20 @@ public final class Broker {
     long lastTerm = replica.getMaxEntryTerm(replica.getLastIndex());
     return replica.getLastIndex() > 0
         && placement.leaderEpoch() - lastTerm >= Limits.SKIPPED_EPOCH_COUNT / 2;
+  }
+
+  /** Archives the incomplete replicas without which {@code listed} continues their groups. */
+  public void archiveIncompleteReplicas(RecoverListedGroups listed) {
+    int nodeId = loopContext.identity().nodeId();
+    for (Partition partition : getPartitions()) {
+      Map<Integer, Long> generations =
+          listed.generationsByGroupId().getOrDefault(partition.getGroupId(), Map.of());
+      if (generations.getOrDefault(nodeId, 0L) == RecoverListedGroups.ARCHIVED_GENERATION
+          && partition.findMissingOffset() >= 0) {
+        archivePartition(partition);
+      }
+    }
+    maintenanceQueue.removeIf(Partition::isDeleted);
   }
 
   private void archivePartition(Partition partition) {

@@ -7,6 +7,7 @@ import io.verdict.protocol.metadata.TopicMetadata;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.timing.TransactionTiming;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the partitions of one event loop share. */
 record BrokerContext(
@@ -30,13 +31,15 @@ record BrokerContext(
    */
   void confirmTopicConfig(int groupId, TopicConfig config, Consumer<Boolean> callback) {
     cluster.confirmMetadata(
-        isConfirmed -> {
-          PartitionMetadata partition = cluster.getMetadata().getPartition(groupId);
-          TopicMetadata topic =
-              partition == null ? null : cluster.getMetadata().getTopic(partition.topicId());
-          callback.accept(
-              isConfirmed && topic != null && config.equals(TopicConfig.parse(topic.configs())));
-        });
+        isConfirmed -> callback.accept(isConfirmed && config.equals(findTopicConfig(groupId))));
+  }
+
+  /** Returns the settings in this loop's metadata, which may be outdated. */
+  @Nullable TopicConfig findTopicConfig(int groupId) {
+    PartitionMetadata partition = cluster.getMetadata().getPartition(groupId);
+    TopicMetadata topic =
+        partition == null ? null : cluster.getMetadata().getTopic(partition.topicId());
+    return topic == null ? null : TopicConfig.parse(topic.configs());
   }
 
   /** Returns whether every node is known to decode the entries and snapshots of {@code version}. */

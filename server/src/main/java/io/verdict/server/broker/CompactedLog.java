@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated start offset of a partition, and the index of its compacted records.
@@ -138,6 +139,19 @@ final class CompactedLog {
 
   boolean hasChunkThrough(long index) {
     return getChunks().stream().anyMatch(chunk -> chunk.index() <= index);
+  }
+
+  /**
+   * Returns the first offsets that no entry after {@code baseIndex} serves, or null. The original
+   * writes in those entries start at {@code firstWriteOffset}.
+   */
+  OffsetGaps.@Nullable Gap findMissingRange(long baseIndex, long firstWriteOffset) {
+    for (Chunk chunk : getChunks()) {
+      if (chunk.index() <= baseIndex) {
+        return new OffsetGaps.Gap(getChunkStartOffset(chunk.endOffset() - 1), chunk.endOffset());
+      }
+    }
+    return firstWriteOffset > endOffset ? new OffsetGaps.Gap(endOffset, firstWriteOffset) : null;
   }
 
   /** Returns the start offset of the first chunk that reaches {@code timestamp}, or -1. */

@@ -143,13 +143,20 @@ final class CompactionPass {
     long nextOffset = survivors.isEmpty() ? readOffset : survivors.element().baseOffset();
     chunkStartOffset = nextOffset;
     cleaner.appendChunk(
-        index -> createEntry(index, startOffset, nextOffset, batches), this::continueAfterAppend);
+        index -> {
+          long timeMillis = cleaner.getTimeMillis();
+          batches.replaceAll(batch -> setFirstCompactionTime(batch, timeMillis));
+          return createEntry(index, startOffset, nextOffset, batches, timeMillis);
+        },
+        this::continueAfterAppend);
   }
 
-  private ControlEntry createEntry(
-      long index, long startOffset, long nextOffset, List<CompactedBatch> batches) {
-    long timeMillis = cleaner.getTimeMillis();
-    batches.replaceAll(batch -> setFirstCompactionTime(batch, timeMillis));
+  static ControlEntry createEntry(
+      long index,
+      long startOffset,
+      long nextOffset,
+      List<CompactedBatch> batches,
+      long timeMillis) {
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     long appendMillis = timeMillis;
     long tombstoneMillis = NO_TOMBSTONE;

@@ -2,6 +2,7 @@ package io.verdict.server.broker;
 
 import com.google.common.collect.Streams;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.BrokerMessage.OpenTransaction;
 import io.verdict.protocol.metadata.OffsetsTopic;
@@ -92,6 +93,30 @@ public final class Partition {
   /** Returns the offset of the oldest stored write, which may be compacted or deleted. */
   long getFirstWriteOffset() {
     return retention.getFirstWriteOffset();
+  }
+
+  /** See {@link StateMachine#findMissingOffset}. */
+  long findMissingOffset() {
+    // After a restart, the entries that complete this replica may not be applied yet.
+    CompactedLog log = new CompactedLog(state.compactedLog.toStoredForm(), 0);
+    for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
+      LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
+      if (entry.type() == LogEntry.Type.COMMAND && ControlEntry.isControlEntry(entry.payload())) {
+        ControlEntry control = ControlEntry.decodeEntry(entry.payload());
+        if (control instanceof ControlEntry.CompactedRecords chunk) {
+          log.applyChunk(chunk, 0);
+        } else if (control instanceof ControlEntry.DeleteRecords deletion) {
+          log.applyDeletion(deletion, 0);
+        }
+      }
+    }
+    TopicConfig config = context.findTopicConfig(getGroupId());
+    if (!log.hasChunks() && (isInternal || config == null || !config.isCompacted())) {
+      return -1; // Retention deletes segments without an entry.
+    }
+    OffsetGaps.Gap missing =
+        log.findMissingRange(replica.getLogReader().getBaseIndex(), getFirstWriteOffset());
+    return missing == null ? -1 : missing.startOffset();
   }
 
   /** Returns the first offset of an open transaction, or else the log end offset. */
@@ -464,6 +489,11 @@ public final class Partition {
     @Override
     public void onLeadershipLost() {
       closeLeader(ErrorCode.NOT_LEADER);
+    }
+
+    @Override
+    public long findMissingOffset() {
+      return Partition.this.findMissingOffset();
     }
 
     @Override

@@ -139,6 +139,11 @@ public final class PartitionCleaner {
     long startOffset = findRetainedOffset(config, dirtySegments);
     // Retention may have deleted this replica's segments before the topic was compacted.
     long firstWriteOffset = Math.max(heads.get(0).baseOffset(), partition.getFirstWriteOffset());
+    OffsetGaps.Gap missing = log.findMissingRange(segments.get(0).baseIndex(), firstWriteOffset);
+    if (missing != null && isLostByRecovery(missing)) {
+      appendEmptyChunk(config, missing);
+      return;
+    }
     if (firstWriteOffset > log.getEndOffset()) {
       startOffset = Math.max(startOffset, firstWriteOffset);
     }
@@ -154,19 +159,38 @@ public final class PartitionCleaner {
     }
   }
 
+  /** Only a recovery makes a leader lack a chunk, and it logs an offset gap. */
+  private boolean isLostByRecovery(OffsetGaps.Gap missing) {
+    return log.containsOffset(missing.startOffset())
+        || (log.hasChunks()
+            && partition.getState().gaps.listGaps().stream()
+                .anyMatch(gap -> gap.startOffset() >= missing.endOffset()));
+  }
+
+  /** Lets readers and passes skip lost records, and keeps the chunks before them. */
+  private void appendEmptyChunk(TopicConfig config, OffsetGaps.Gap missing) {
+    if (pendingEntries.isEmpty()) {
+      appendEntry(
+          index ->
+              CompactionPass.createEntry(
+                  index, missing.startOffset(), missing.endOffset(), List.of(), getTimeMillis()),
+          error -> continueMaintenance(config, error));
+    }
+  }
+
+  private void continueMaintenance(TopicConfig config, ErrorCode appendError) {
+    if (appendError == ErrorCode.NONE && isCurrent(config)) {
+      runMaintenance(config);
+    }
+  }
+
   private void deleteExpiredRecords(TopicConfig config, long endOffset) {
     context.confirmTopicConfig(
         replica.getGroupId(),
         config,
         isConfirmed -> {
           if (isConfirmed && isCurrent(config) && pendingEntries.isEmpty()) {
-            deleteRecords(
-                endOffset,
-                error -> {
-                  if (error == ErrorCode.NONE && isCurrent(config)) {
-                    runMaintenance(config);
-                  }
-                });
+            deleteRecords(endOffset, error -> continueMaintenance(config, error));
           }
         });
   }

@@ -69,6 +69,16 @@ public final class ReplicaInventory {
         .toList();
   }
 
+  /** Returns the incomplete survivors that lack compacted records that another one has. */
+  public List<StoredReplica> listSupersededSurvivors(int groupId) {
+    List<StoredReplica> survivors = listSurvivors(groupId);
+    long maxOffset =
+        survivors.stream().mapToLong(StoredReplica::firstMissingOffset).max().orElse(0);
+    return survivors.stream()
+        .filter(replica -> replica.incomplete() && replica.firstMissingOffset() < maxOffset)
+        .toList();
+  }
+
   /** Returns the members that a group's most up-to-date replica knows, or none. */
   public List<Integer> getMemberIds(int groupId) {
     return listSurvivors(groupId).stream()

@@ -6,6 +6,7 @@ import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
 import io.verdict.protocol.message.NodeMessage.NodeStatus;
+import io.verdict.protocol.message.NodeMessage.RecoverListedGroups;
 import io.verdict.protocol.message.NodeMessage.ReplicaList;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
@@ -44,7 +45,19 @@ public final class RecoveryProcedure {
   }
 
   /** A surviving replica of a group, which has lost its voters on {@code lostNodeIds}. */
-  public record Survivor(int groupId, int nodeId, long lastIndex, List<Integer> lostNodeIds) {}
+  public record Survivor(
+      int groupId, int nodeId, long lastIndex, List<Integer> lostNodeIds, LogState logState) {}
+
+  /** Whether a survivor has all records up to its last index. */
+  public enum LogState {
+    COMPLETE,
+
+    /** It was still copying compacted records. */
+    INCOMPLETE,
+
+    /** It is incomplete, and is archived because another survivor has more of those records. */
+    SUPERSEDED
+  }
 
   /** A partition, and the brokers on which it continues. */
   public record AffectedPartition(
@@ -196,7 +209,49 @@ public final class RecoveryProcedure {
     List<Integer> groupIds =
         listGroupIds(
             askReplicas(inventory, inventory.getGroupIds(), inventory::listBestSurvivors, false));
-    return askReplicas(inventory, groupIds, inventory::listSurvivors, false);
+    List<Survivor> survivors = askReplicas(inventory, groupIds, inventory::listSurvivors, false);
+    List<StoredReplica> superseded = findSupersededReplicas(inventory, groupIds);
+    return survivors.stream()
+        .map(
+            survivor ->
+                containsReplica(superseded, survivor.groupId(), survivor.nodeId())
+                    ? new Survivor(
+                        survivor.groupId(),
+                        survivor.nodeId(),
+                        survivor.lastIndex(),
+                        survivor.lostNodeIds(),
+                        LogState.SUPERSEDED)
+                    : survivor)
+        .toList();
+  }
+
+  /** Omits a group if its remaining survivor's outdated membership would prevent its recovery. */
+  private List<StoredReplica> findSupersededReplicas(
+      ReplicaInventory inventory, List<Integer> groupIds) {
+    List<StoredReplica> replicas =
+        groupIds.stream()
+            .flatMap(groupId -> inventory.listSupersededSurvivors(groupId).stream())
+            .toList();
+    if (replicas.isEmpty()) {
+      return replicas;
+    }
+    List<Integer> recoverableIds =
+        listGroupIds(
+            askReplicas(
+                inventory,
+                groupIds,
+                groupId ->
+                    inventory.listSurvivors(groupId).stream()
+                        .filter(replica -> !replicas.contains(replica))
+                        .limit(1)
+                        .toList(),
+                false));
+    return replicas.stream().filter(replica -> recoverableIds.contains(replica.groupId())).toList();
+  }
+
+  private static boolean containsReplica(List<StoredReplica> replicas, int groupId, int nodeId) {
+    return replicas.stream()
+        .anyMatch(replica -> replica.groupId() == groupId && replica.nodeId() == nodeId);
   }
 
   private static List<Integer> listGroupIds(List<Survivor> survivors) {
@@ -212,7 +267,8 @@ public final class RecoveryProcedure {
     Map<Integer, Map<Integer, Map<Integer, Long>>> groupsByNodeId = new TreeMap<>();
     for (int groupId : groupIds) {
       Map<Integer, Long> generations = new TreeMap<>();
-      if (unlocatedGroupIds.contains(groupId)) {
+      // This run, or an interrupted one, may have archived a voter of a group that it recovers.
+      if (apply || unlocatedGroupIds.contains(groupId)) {
         inventory
             .getReplicas(groupId)
             .forEach(replica -> generations.put(replica.nodeId(), replica.generation()));
@@ -229,8 +285,16 @@ public final class RecoveryProcedure {
           inventory.hasNode(nodeId) ? groupsByNodeId.getOrDefault(nodeId, Map.of()) : null;
       for (GroupWithoutMajority group :
           awaitResult(requests.recoverGroups(nodeId, directoryIds, groups, apply))) {
+        boolean isIncomplete =
+            inventory.getReplicas(group.groupId()).stream()
+                .anyMatch(replica -> replica.nodeId() == nodeId && replica.incomplete());
         survivors.add(
-            new Survivor(group.groupId(), nodeId, group.lastIndex(), group.lostNodeIds()));
+            new Survivor(
+                group.groupId(),
+                nodeId,
+                group.lastIndex(),
+                group.lostNodeIds(),
+                isIncomplete ? LogState.INCOMPLETE : LogState.COMPLETE));
       }
     }
     return survivors;
@@ -239,11 +303,21 @@ public final class RecoveryProcedure {
   /** Repeats the request, because its effect is in memory until a new leader commits it. */
   private void recoverGroups(List<Survivor> survivors) throws IOException {
     List<Integer> groupIds = listGroupIds(survivors);
+    // Only once, since each replica that the new leader rebuilds is incomplete for a while too.
+    findSupersededReplicas(collectInventory(), groupIds).forEach(this::archiveReplica);
     for (int attemptCount = 0; !groupIds.isEmpty(); attemptCount++) {
       waitForAttempt(attemptCount, "Some groups have no leader");
       ReplicaInventory inventory = collectInventory();
       groupIds = listGroupIds(askReplicas(inventory, groupIds, inventory::listBestSurvivors, true));
     }
+  }
+
+  private void archiveReplica(StoredReplica replica) {
+    Map<Integer, Long> generations =
+        Map.of(replica.nodeId(), RecoverListedGroups.ARCHIVED_GENERATION);
+    awaitResult(
+        requests.recoverGroups(
+            replica.nodeId(), directoryIds, Map.of(replica.groupId(), generations), true));
   }
 
   /** Returns those of {@code candidates} for which every placed broker holds an empty learner. */

@@ -16,6 +16,7 @@ import io.verdict.protocol.message.TraceMessage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.trace.Tracer;
+import io.verdict.server.broker.Broker;
 import io.verdict.server.raft.RaftHost.LeaderCounts;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LoopMetrics;
@@ -37,12 +38,7 @@ record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNano
         .dispatcher()
         .register(
             RecoverGroups.class, (connection, request) -> recoverGroups(connection, request, null));
-    context
-        .dispatcher()
-        .register(
-            RecoverListedGroups.class,
-            (connection, listed) ->
-                recoverGroups(connection, listed.request(), listed.generationsByGroupId()));
+    context.dispatcher().register(RecoverListedGroups.class, this::recoverListedGroups);
     context.dispatcher().register(ListReplicas.class, this::listReplicas);
     context
         .dispatcher()
@@ -90,6 +86,16 @@ record NodeRequests(LoopContext context, LoopQueries loops, LongSupplier cpuNano
                     ErrorCode.NONE,
                     results.stream().mapToLong(LoopReplicas::metadataVersion).max().orElseThrow(),
                     results.stream().flatMap(result -> result.replicas().stream()).toList())));
+  }
+
+  private void recoverListedGroups(Connection connection, RecoverListedGroups listed) {
+    for (NodeLoop loop : loops.loops().get()) {
+      Broker broker = loop.broker();
+      if (broker != null && listed.request().apply()) {
+        broker.getLoop().execute(() -> broker.archiveIncompleteReplicas(listed));
+      }
+    }
+    recoverGroups(connection, listed.request(), listed.generationsByGroupId());
   }
 
   private void recoverGroups(

@@ -112,6 +112,11 @@ final class LogExporter {
   }
 
   void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {
+    // An appointee would discard its own records for this snapshot. If the group has a majority,
+    // another replica is complete, or this one is appointed next.
+    if (replica.getLeader() == null && log.getStateMachine().findMissingOffset() >= 0) {
+      return;
+    }
     submitRead(
         new ReadKey(connection, request.requestId()),
         senderId,

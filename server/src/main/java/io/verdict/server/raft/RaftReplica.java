@@ -308,6 +308,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   StoredReplica describeReplica() {
     ReplicaLog replicaLog = getReplicaLog();
     Membership membership = replicaLog.getMembership();
+    long missingOffset = replicaLog.getStateMachine().findMissingOffset();
     return new StoredReplica(
         groupId,
         host.getNodeId(),
@@ -316,7 +317,9 @@ final class RaftReplica implements Replica, GroupLog.Owner {
         replicaLog.getLastIndex(),
         replicaLog.getLastTerm(),
         membership.voters().contains(getMember()),
-        Arrays.stream(membership.getNodeIds()).distinct().boxed().toList());
+        Arrays.stream(membership.getNodeIds()).distinct().boxed().toList(),
+        missingOffset >= 0,
+        missingOffset >= 0 ? missingOffset : replicaLog.getStateMachine().getNextOffset());
   }
 
   /** Removes voters without their consent. The survivors' best log then wins as usual. */

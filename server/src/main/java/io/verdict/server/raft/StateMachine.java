@@ -54,6 +54,14 @@ public interface StateMachine {
     return null;
   }
 
+  /**
+   * Returns the first offset whose record is neither in this log nor deleted, or -1. A snapshot
+   * precedes the entries with its compacted records, so a replica lacks them while it catches up.
+   */
+  default long findMissingOffset() {
+    return -1;
+  }
+
   /** Returns the offset of the next record, for logs that consumers read by offset. */
   default long getNextOffset() {
     return 0;
