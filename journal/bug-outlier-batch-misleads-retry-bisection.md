@@ -1,7 +1,8 @@
-# Open: a future timestamp in a large batch misleads the search for a retry's original
+# A future timestamp in a large batch misled the search for a retry's original
 
 - **Found by:** an independent reviewer of [the bisection](bug-future-timestamp-disables-retry-search.md).
-- **Shows:** a forgotten producer's retry is written twice if an earlier batch above 64 KiB has a future timestamp, and contains an offset that the bisection reads.
-- **Cause:** each step takes the median timestamp of 64 KiB, which is then that one write.
-- **Not tried:** reading at least three writes per step.
-- **Test:** `IdempotentSequenceTest.retryOfAForgottenProducerIsWrittenOnceAfterALargeBatchWithAFutureTimestamp`, expected to fail.
+- **Showed:** a forgotten producer's retry was written twice if an earlier batch above 64 KiB had a future timestamp, and contained an offset that the bisection read.
+- **Cause:** the search located the original by timestamps, which clients choose.
+- **Fix:** both searches by timestamp are gone. The entry that expires producers [stores their sequence states](bug-forgotten-producer-duplicates.md), and a search reads only those entries.
+- **Cost:** a new log entry and snapshot field, from cluster version 3 on. A producer that expires below that version is forgotten, as in release 0.2.
+- **Tests:** in `IdempotentSequenceTest`, `retryOfAForgottenProducerIsWrittenOnceAfterALargeBatchWithAFutureTimestamp`, `retryOfAForgottenProducerWithAFutureTimestampIsWrittenOnce` and `retryOfAForgottenProducersDeletedBatchIsWrittenOnce`.

@@ -92,7 +92,6 @@ class IdempotentSequenceTest {
   }
 
   @Test
-  @ExpectedToFail("outlier-batch-misleads-retry-bisection: a step reads only one large write")
   void retryOfAForgottenProducerIsWrittenOnceAfterALargeBatchWithAFutureTimestamp() {
     producerId = 6;
     for (int sequence = 0; sequence < 69; sequence++) {
@@ -107,7 +106,70 @@ class IdempotentSequenceTest {
   }
 
   @Test
-  @ExpectedToFail("forgotten-producer-duplicates: the partition has no trace of the original")
+  void retryOfAForgottenProducerWithAFutureTimestampIsWrittenOnce() {
+    addOtherProducers();
+    record = new SimpleRecord(Long.MAX_VALUE, new byte[1]);
+    checkRetryAfterExpirationTime();
+  }
+
+  @Test
+  void retryOfAForgottenProducerIsWrittenOnceAfterLaterExpirationsAndARestart() {
+    configureTopic(Map.of("segment.bytes", "1024"));
+    writeBatchAndExpireProducer();
+    for (producerId = 200; producerId < 220; producerId++) {
+      assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    }
+    scenario.runFor(ofSeconds(150));
+    scenario.cluster.brokers.forEach(SimulatedNode::killProcess);
+    scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+    scenario.runFor(ofSeconds(10));
+
+    for (long retryingId : List.of(5L, 219L)) {
+      producerId = retryingId;
+      assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    }
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(41);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "max.message.bytes, 1024, MESSAGE_TOO_LARGE",
+    "cleanup.policy, compact, INVALID_RECORD"
+  })
+  void retryOfAForgottenProducerIsExemptFromAChangedSetting(
+      String name, String value, Errors expected) {
+    writeBatchAndExpireProducer();
+    configureTopic(Map.of(name, value));
+
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(expected);
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(21);
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-producer-duplicates: the partition has no trace of the producer")
+  void retryIsWrittenOnceAfterItsProducersExpirationEntryWasDeleted() {
+    configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));
+    writeBatchAndExpireProducer();
+    producerId = 6;
+    sendBatch(getLeader(), 0);
+    scenario.runFor(ofSeconds(50));
+    producerId = 5;
+    sendBatch(getLeader(), 0);
+
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(22);
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-producer-duplicates: a batch with a current timestamp is not searched")
+  void retryOfAForgottenProducerWithACurrentTimestampIsWrittenOnce() {
+    addOtherProducers();
+    record =
+        new SimpleRecord(client.connections.getLoop().getWallClockMillis() + 150_000, new byte[1]);
+    checkRetryAfterExpirationTime();
+  }
+
+  @Test
   void retryOfAForgottenProducersDeletedBatchIsWrittenOnce() {
     configureTopic(Map.of("retention.ms", "1000", "segment.bytes", "1024"));
     addOtherProducers();

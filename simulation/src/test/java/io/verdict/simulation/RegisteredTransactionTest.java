@@ -197,6 +197,19 @@ class RegisteredTransactionTest {
         .isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
   }
 
+  @ParameterizedTest
+  @CsvSource({"max.message.bytes, 1024", "cleanup.policy, compact"})
+  void retryIsExemptFromAChangedSetting(String name, String value) {
+    assertThat(client.callLeader(WRITTEN, createProduce(WRITTEN, 1, new byte[2_000])))
+        .isEqualTo(Errors.NONE);
+    scenario.performOperation(
+        new AdminOperation.ConfigureTopic(WRITTEN.topic(), Map.of(name, value), List.of()));
+
+    assertThat(client.callLeader(WRITTEN, createProduce(WRITTEN, 1, new byte[2_000])))
+        .isEqualTo(Errors.NONE);
+    assertThat(getLogEndOffset(WRITTEN)).isEqualTo(2);
+  }
+
   /** The client has abandoned the copy, so it has not seen the error and still commits. */
   @Test
   void commitsAfterADelayedCopyOfABatchWasRefused() {

@@ -27,7 +27,7 @@ sealed interface ControlEntry {
   @Tag(2)
   record RemainingTimeout(TransactionId transactionId, int timeoutMillis) implements ControlEntry {}
 
-  /** Drops the sequence state of fenced epochs, or of expired idempotent producers. */
+  /** Drops the sequence state of fenced epochs or, below version 3, of expired producers. */
   @Tag(3)
   record DropProducers(List<ProducerEpoch> producers) implements ControlEntry {}
 
@@ -56,6 +56,18 @@ sealed interface ControlEntry {
   /** Raises the next offset to {@code endOffset}, which adds one of the {@link OffsetGaps}. */
   @Tag(20)
   record SkipOffsets(long endOffset) implements ControlEntry {}
+
+  /**
+   * Drops the sequence states of idempotent producers, and stores them for {@link
+   * ExpiredProducers}.
+   *
+   * @param index the index of this entry
+   * @param previousIndex the index of the previous entry of this kind, or 0
+   * @param sequenceTable an encoded {@link SequenceTable}
+   */
+  @Tag(21)
+  record ExpireProducers(long index, long previousIndex, long[] sequenceTable)
+      implements ControlEntry {}
 
   static boolean isControlEntry(byte[] payload) {
     return payload[0] == PREFIX;

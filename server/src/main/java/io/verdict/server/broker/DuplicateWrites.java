@@ -2,74 +2,12 @@ package io.verdict.server.broker;
 
 import io.verdict.protocol.ErrorCode;
 import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a write whose sequence numbers are already taken by applied writes of its producer. */
 final class DuplicateWrites {
-  /** Half the time after which a producer can expire, which allows for a skewed clock. */
-  private static final long MIN_FORGOTTEN_AGE_MILLIS =
-      TimeUnit.NANOSECONDS.toMillis(IdempotentExpiration.SHORT_IDLE_NANOS) / 2;
-
-  /** Bounds the cost of a new producer whose application sets old timestamps. */
-  private static final int MAX_FORGOTTEN_SEARCH_BYTES = 16 << 20;
-
   private DuplicateWrites() {}
-
-  /**
-   * Answers the valid {@code batch} if the log holds it although its producer has expired, and
-   * otherwise runs {@code onAbsent}. A retry has its original's timestamps, which locate that one.
-   */
-  static void answerForgottenDuplicate(
-      Partition partition,
-      byte[] batch,
-      long wallClockMillis,
-      WriteCallback callback,
-      Runnable onAbsent) {
-    BatchSequence header =
-        partition.getState().hasExpiredProducers() ? BatchSequence.fromBatch(batch) : null;
-    long maxTimestamp = ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP);
-    if (header == null || maxTimestamp > wallClockMillis - MIN_FORGOTTEN_AGE_MILLIS) {
-      onAbsent.run();
-      return;
-    }
-    long producerKey = new SequenceOwner.Idempotent(header.producerId()).getKey();
-    PartitionLeader leader = Objects.requireNonNull(partition.getLeader());
-    if (leader.getSequenceState(producerKey) != null) {
-      onAbsent.run();
-      return;
-    }
-    if (!leader.searchedProducerKeys.add(producerKey)) {
-      // A pipelined batch's retry needs no search once the first batch is appended.
-      callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
-      return;
-    }
-    // A later write may be uncommitted, and the sequence state covers it.
-    long endOffset = partition.getState().getNextOffset();
-    partition
-        .getReader()
-        .findWriteByTimestamp(
-            maxTimestamp,
-            MAX_FORGOTTEN_SEARCH_BYTES,
-            write ->
-                write.getProducerId() == producerKey
-                    && write.getBaseOffset() < endOffset
-                    && write.getEpoch() == header.epoch()
-                    && (write.getSequence() & Integer.MAX_VALUE) == header.baseSequence()
-                    && RecordBatches.haveSameRecords(write.getBatch(), ByteBuffer.wrap(batch)),
-            (original, isComplete) -> {
-              leader.searchedProducerKeys.remove(producerKey);
-              if (original != null) {
-                callback.onComplete(ErrorCode.NONE, original.getBaseOffset());
-              } else if (isComplete) {
-                onAbsent.run();
-              } else {
-                callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
-              }
-            });
-  }
 
   /**
    * Reports the offset of the write that {@code request} repeats, or refuses it if there is none.

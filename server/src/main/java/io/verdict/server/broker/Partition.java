@@ -386,7 +386,8 @@ public final class Partition {
 
   private void applyControlEntry(long term, ControlEntry entry) {
     state.applyControlEntry(entry, term, context.loop().getMonotonicNanos());
-    if (entry instanceof ControlEntry.DropProducers) {
+    if (entry instanceof ControlEntry.DropProducers
+        || entry instanceof ControlEntry.ExpireProducers) {
       producerDropCount++;
       minCheckId = context.producers().getNextCheckId();
     } else if (entry instanceof ControlEntry.DeferTransactions && leader != null) {

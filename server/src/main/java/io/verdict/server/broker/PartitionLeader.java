@@ -1,16 +1,17 @@
 package io.verdict.server.broker;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -26,9 +27,7 @@ final class PartitionLeader {
   final PartitionDeferrals deferrals;
   final WriteLocator locator;
   final PartitionCleaner cleaner;
-
-  /** The keys of the unknown producers for which the log is being searched. */
-  final Set<Long> searchedProducerKeys = new HashSet<>();
+  final ExpiredProducers expiredProducers;
 
   private final BrokerContext context;
   private final Replica replica;
@@ -71,6 +70,7 @@ final class PartitionLeader {
     this.deferrals = new PartitionDeferrals(context, partition, this, state);
     this.locator = new WriteLocator(context, partition, this);
     this.cleaner = new PartitionCleaner(context, partition, this);
+    this.expiredProducers = new ExpiredProducers(context, partition, this);
     // A random phase spreads the sweeps of partitions that gained their leaders together.
     long recheckNanos = context.config().producerRecheckInterval().toNanos();
     this.nextProducerSweepNanos =
@@ -194,6 +194,11 @@ final class PartitionLeader {
             processWrite(request, current);
           }
         });
+  }
+
+  /** Answers a write whose sequence {@code expiredState} has passed. It is never appended. */
+  void handleExpiredRetry(WriteRequest request, SequenceState expiredState) {
+    continueEpoch(request, expiredState);
   }
 
   private static boolean isNativeDuplicate(WriteRequest request, @Nullable SequenceState previous) {
@@ -412,20 +417,36 @@ final class PartitionLeader {
 
   private void dropProducers(long expiredOffset, Predicate<ProducerEpoch> isFenced) {
     List<ProducerEpoch> droppedProducers = new ArrayList<>();
+    List<Long> expiredKeys = new ArrayList<>();
     state.sequences.visitProducers(
         (producerId, sequenceState) -> {
           ProducerEpoch producer = new ProducerEpoch(producerId, sequenceState.epoch());
+          boolean isIdempotent =
+              SequenceOwner.fromKey(producerId) instanceof SequenceOwner.Idempotent;
           boolean isObsolete =
-              SequenceOwner.fromKey(producerId) instanceof SequenceOwner.Idempotent
+              isIdempotent
                   ? sequenceState.lastBaseOffset() < expiredOffset
                   : isFenced.test(producer);
-          if (isObsolete && !pendingSequences.containsKey(producerId)) {
+          if (!isObsolete || pendingSequences.containsKey(producerId)) {
+            return;
+          }
+          if (isIdempotent && context.supportsVersion(Versions.V3)) {
+            expiredKeys.add(producerId);
+          } else {
             droppedProducers.add(producer);
           }
         });
-    for (int start = 0; start < droppedProducers.size(); start += MAX_ITEMS_PER_CONTROL_ENTRY) {
-      int end = Math.min(start + MAX_ITEMS_PER_CONTROL_ENTRY, droppedProducers.size());
-      appendControlEntry(new ControlEntry.DropProducers(droppedProducers.subList(start, end)));
+    for (List<ProducerEpoch> producers :
+        Lists.partition(droppedProducers, MAX_ITEMS_PER_CONTROL_ENTRY)) {
+      appendControlEntry(new ControlEntry.DropProducers(producers));
+    }
+    // Inserting keys in hash order into a growing table would be quadratic.
+    expiredKeys.sort(null);
+    for (List<Long> keys : Lists.partition(expiredKeys, MAX_ITEMS_PER_CONTROL_ENTRY)) {
+      SequenceTable states = new SequenceTable();
+      keys.forEach(
+          key -> states.putState(key, Objects.requireNonNull(state.sequences.getState(key))));
+      expiredProducers.appendExpiration(states);
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionReader {
   private static final int MIN_DISK_READ_BYTES = 64 << 10;
   private static final int SCAN_READ_BYTES = 256 << 10;
-
-  /** Each search holds a Produce request. */
-  private static final int MAX_WAITING_WRITE_SEARCHES = 64;
 
   final CompactedReader compactedReader;
   final SearchQueue searches;
@@ -132,98 +128,6 @@ public final class PartitionReader {
           }
         };
     readWritesFromTimestamp(timestamp, onWrites);
-  }
-
-  /**
-   * Finds a write with {@code maxTimestamp} that {@code predicate} accepts. It reads about {@code
-   * maxBytes}, from the first write that reaches this timestamp. That may be an outlier, so it
-   * reads as much again from where most writes reach it.
-   */
-  void findWriteByTimestamp(
-      long maxTimestamp,
-      int maxBytes,
-      Predicate<WriteEntry> predicate,
-      WriteFinder.Callback callback) {
-    if (maxTimestamp > partition.getState().getMaxTimestamp()
-        || partition.getFirstWriteOffset() >= partition.getState().getNextOffset()) {
-      callback.onResult(null, /* isComplete= */ true);
-    } else if (searches.getWaitingCount() >= MAX_WAITING_WRITE_SEARCHES) {
-      callback.onResult(null, /* isComplete= */ false);
-    } else {
-      searches.addSearch(
-          onEnd -> {
-            WriteFinder.Callback onResult =
-                (write, isComplete) -> {
-                  onEnd.run();
-                  callback.onResult(write, isComplete);
-                };
-            WriteFinder.Callback onIndexedResult =
-                (write, isComplete) -> {
-                  if (write != null || !isComplete) {
-                    onResult.onResult(write, isComplete);
-                    return;
-                  }
-                  bisectWrites(
-                      maxTimestamp,
-                      partition.getFirstWriteOffset(),
-                      partition.getState().getNextOffset(),
-                      writes -> searchWrites(writes, maxBytes, predicate, onResult));
-                };
-            readWritesFromTimestamp(
-                maxTimestamp, writes -> searchWrites(writes, maxBytes, predicate, onIndexedResult));
-          });
-    }
-  }
-
-  /** Reports the last read in the range whose median timestamp is below {@code timestamp}. */
-  private void bisectWrites(
-      long timestamp,
-      long startOffset,
-      long endOffset,
-      Consumer<@Nullable List<WriteEntry>> callback) {
-    long middleOffset = (startOffset + endOffset) >>> 1;
-    Consumer<@Nullable List<WriteEntry>> onWrites =
-        writes -> {
-          if (writes == null || middleOffset <= startOffset) {
-            callback.accept(writes);
-          } else if (2
-                  * writes.stream().filter(write -> write.getMaxTimestamp() < timestamp).count()
-              > writes.size()) {
-            bisectWrites(timestamp, middleOffset, endOffset, callback);
-          } else {
-            bisectWrites(timestamp, startOffset, middleOffset, callback);
-          }
-        };
-    long readOffset = skipGap(middleOffset);
-    if (readOffset < partition.getState().getNextOffset()) {
-      readWrites(readOffset, MIN_DISK_READ_BYTES, onWrites);
-    } else {
-      onWrites.accept(List.of());
-    }
-  }
-
-  private void searchWrites(
-      @Nullable List<WriteEntry> writes,
-      long maxBytes,
-      Predicate<WriteEntry> predicate,
-      WriteFinder.Callback callback) {
-    if (writes == null || writes.isEmpty()) {
-      callback.onResult(null, /* isComplete= */ writes != null);
-      return;
-    }
-    WriteEntry match = writes.stream().filter(predicate).findFirst().orElse(null);
-    long remainingBytes = maxBytes - writes.stream().mapToLong(WriteEntry::getBatchSize).sum();
-    long nextOffset = skipGap(writes.get(writes.size() - 1).getEndOffset());
-    if (match != null
-        || remainingBytes <= 0
-        || nextOffset >= partition.getState().getNextOffset()) {
-      callback.onResult(match, /* isComplete= */ true);
-    } else {
-      readWrites(
-          nextOffset,
-          SCAN_READ_BYTES,
-          next -> searchWrites(next, remainingBytes, predicate, callback));
-    }
   }
 
   private void readWritesFromTimestamp(

@@ -77,12 +77,18 @@ sealed interface PartitionSnapshot {
   }
 
   /**
-   * The format of a partition with skipped offsets, or with consumer offsets of native producers.
+   * The format of a partition with skipped offsets, expired producers, or consumer offsets of
+   * native producers.
    *
    * @param nativeOffsetIds the transactions whose writes are {@link WriteKind#KEYED_NATIVE}
+   * @param lastExpirationIndex the index of the latest {@link ControlEntry.ExpireProducers}, or 0
    */
   @Tag(4)
-  record Version4(Version3 previous, List<OffsetGaps.Gap> gaps, List<TransactionId> nativeOffsetIds)
+  record Version4(
+      Version3 previous,
+      List<OffsetGaps.Gap> gaps,
+      List<TransactionId> nativeOffsetIds,
+      long lastExpirationIndex)
       implements PartitionSnapshot {
     @Override
     public Version1 base() {

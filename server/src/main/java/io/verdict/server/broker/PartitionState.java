@@ -44,6 +44,7 @@ final class PartitionState {
   private long nextOffset;
   private long maxTimestamp;
   private boolean hasExpiredProducers;
+  private long lastExpirationIndex;
 
   private boolean usesSnapshotVersion2;
 
@@ -60,6 +61,7 @@ final class PartitionState {
     Set<TransactionId> nativeOffsetIds = Set.of();
     if (decoded instanceof PartitionSnapshot.Version4 version4) {
       nativeOffsetIds = Set.copyOf(version4.nativeOffsetIds());
+      lastExpirationIndex = version4.lastExpirationIndex();
       decoded = version4.previous();
     }
     if (decoded instanceof PartitionSnapshot.Version3 version3) {
@@ -128,8 +130,10 @@ final class PartitionState {
             .map(transaction -> transaction.id)
             .toList();
     var version3 = new PartitionSnapshot.Version3(version2, compactedLog.toStoredForm());
-    if (!storedGaps.isEmpty() || !nativeOffsetIds.isEmpty()) {
-      return encodeSnapshot(new PartitionSnapshot.Version4(version3, storedGaps, nativeOffsetIds));
+    if (!storedGaps.isEmpty() || !nativeOffsetIds.isEmpty() || lastExpirationIndex > 0) {
+      return encodeSnapshot(
+          new PartitionSnapshot.Version4(
+              version3, storedGaps, nativeOffsetIds, lastExpirationIndex));
     }
     if (compactedLog.getEndOffset() > 0) {
       return encodeSnapshot(version3);
@@ -308,6 +312,10 @@ final class PartitionState {
       nextOffset = skip.endOffset();
     } else if (entry instanceof ControlEntry.DropProducers drop) {
       drop.producers().forEach(this::dropProducer);
+    } else if (entry instanceof ControlEntry.ExpireProducers expiration) {
+      lastExpirationIndex = expiration.index();
+      SequenceTable.decodeTable(expiration.sequenceTable())
+          .visitProducers((key, state) -> dropProducer(new ProducerEpoch(key, state.epoch())));
     } else if (entry instanceof ControlEntry.DeferTransactions deferral) {
       deferral.transactionIds().forEach(id -> deferTransaction(id, nowNanos));
     }
@@ -357,6 +365,11 @@ final class PartitionState {
   /** Returns whether the sequence state of an idempotent producer has ever been dropped. */
   boolean hasExpiredProducers() {
     return hasExpiredProducers;
+  }
+
+  /** Returns the index of the latest {@link ControlEntry.ExpireProducers}, or 0. */
+  long getLastExpirationIndex() {
+    return lastExpirationIndex;
   }
 
   /** Returns a transaction that has no marker yet, or null. */

@@ -9,7 +9,6 @@ import io.verdict.protocol.message.BrokerMessage.WriteLocation;
 import io.verdict.protocol.message.BrokerMessage.WriteResponse;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.trace.Tracer;
 import io.verdict.protocol.transaction.Limits;
@@ -19,6 +18,8 @@ import io.verdict.server.runtime.LoopContext;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,6 @@ public final class WriteHandler {
   private static final int MAX_KAFKA_TRANSACTION_SEQUENCE = 1 << 30;
   private static final long NO_PRODUCER_ID = -1;
 
-  private final Clock clock;
   private final ClusterView cluster;
   private final EnumCounter<ErrorCode> results;
   private final ProducerRegistry producers;
@@ -42,7 +42,6 @@ public final class WriteHandler {
 
   WriteHandler(
       LoopContext context, ProducerRegistry producers, Int2ObjectHashMap<Partition> partitions) {
-    this.clock = context.loop();
     this.cluster = context.cluster();
     this.results = context.metrics().writeResults();
     this.producers = producers;
@@ -59,22 +58,38 @@ public final class WriteHandler {
   public void appendKafkaBatch(
       int groupId, byte[] batch, SequenceRules rules, WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
-    Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
-    if (partition != null) {
-      DuplicateWrites.answerForgottenDuplicate(
-          partition,
-          batch,
-          clock.getWallClockMillis(),
-          callback,
-          () -> routeKafkaBatch(groupId, batch, rules, callback));
+    Partition partition = partitions.get(groupId);
+    PartitionLeader leader = partition == null ? null : partition.getLeader();
+    if (leader == null) {
+      callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
+      return;
     }
+    leader.expiredProducers.findState(
+        batch,
+        (error, expiredState) -> {
+          if (error == ErrorCode.NONE) {
+            routeKafkaBatch(groupId, batch, rules, expiredState, callback);
+          } else {
+            callback.onComplete(error, WriteCallback.UNKNOWN_OFFSET);
+          }
+        });
   }
 
   private void routeKafkaBatch(
-      int groupId, byte[] batch, SequenceRules rules, WriteCallback callback) {
-    Partition partition = partitions.get(groupId);
-    if (partition == null || !partition.isLeader()) {
-      callback.onComplete(getRoutingError(groupId), WriteCallback.UNKNOWN_OFFSET);
+      int groupId,
+      byte[] batch,
+      SequenceRules rules,
+      @Nullable SequenceState expiredState,
+      WriteCallback callback) {
+    boolean isExpiredRetry = isIdempotentRetry(batch, key -> expiredState);
+    Partition partition =
+        admitBatch(
+            groupId,
+            batch,
+            /* isNative= */ false,
+            leader -> isExpiredRetry || isIdempotentRetry(batch, leader::getSequenceState),
+            callback);
+    if (partition == null) {
       return;
     }
     ByteBuffer header = ByteBuffer.wrap(batch);
@@ -102,6 +117,8 @@ public final class WriteHandler {
     if (RecordBatches.isTransactional(batch)
         || (kind == WriteKind.IDEMPOTENT && (producerId < 0 || epoch < 0 || sequence < 0))) {
       request.refuse(ErrorCode.INVALID_REQUEST);
+    } else if (expiredState != null && isExpiredRetry) {
+      leader.handleExpiredRetry(request, expiredState);
     } else {
       leader.handleWrite(request, previous);
     }
@@ -123,20 +140,19 @@ public final class WriteHandler {
       WriteRegistrar registrar,
       WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
-    if (admitBatch(groupId, batch, /* isNative= */ false, callback) == null) {
-      return;
-    }
-    int baseSequence = ByteBuffer.wrap(batch).getInt(RecordBatches.BASE_SEQUENCE);
     long firstSequence = getFirstSequence(transactionId);
     WriteRequest request =
         new WriteRequest(
             WriteKind.KAFKA_TRANSACTIONAL,
             transactionId,
-            firstSequence + baseSequence,
+            firstSequence + readBaseSequence(batch),
             firstSequence,
             timeoutMillis,
             batch,
             callback);
+    if (!admitTransactionalBatch(groupId, request)) {
+      return;
+    }
     if (!RecordBatches.isTransactional(batch)
         || transactionId.sequence() >= MAX_KAFKA_TRANSACTION_SEQUENCE) {
       request.refuse(ErrorCode.INVALID_REQUEST);
@@ -165,16 +181,13 @@ public final class WriteHandler {
       WriteRegistrar registrar,
       WriteCallback onComplete) {
     WriteCallback callback = countResults(onComplete);
-    Partition partition = admitBatch(groupId, batch, /* isNative= */ false, callback);
-    if (partition == null) {
-      return;
-    }
-    int baseSequence = ByteBuffer.wrap(batch).getInt(RecordBatches.BASE_SEQUENCE);
+    Partition partition = partitions.get(groupId);
+    PartitionLeader leader = partition == null ? null : partition.getLeader();
     SequenceState previous =
-        Objects.requireNonNull(partition.getLeader()).getSequenceState(transactionId.producerId());
+        leader == null ? null : leader.getSequenceState(transactionId.producerId());
+    int baseSequence = readBaseSequence(batch);
     long sequence = previous == null ? baseSequence : previous.unwrapKafkaSequence(baseSequence);
-    submitTransactionalWrite(
-        groupId,
+    WriteRequest request =
         new WriteRequest(
             WriteKind.KAFKA_TRANSACTIONAL,
             transactionId,
@@ -182,10 +195,17 @@ public final class WriteHandler {
             0,
             timeoutMillis,
             batch,
-            callback),
-        principal,
-        null,
-        registrar);
+            callback);
+    if (admitTransactionalBatch(groupId, request)) {
+      submitTransactionalWrite(groupId, request, principal, null, registrar);
+    }
+  }
+
+  /** Returns -1 for a truncated header, which {@link #admitBatch} refuses. */
+  private static int readBaseSequence(byte[] batch) {
+    return batch.length < RecordBatches.BASE_SEQUENCE + Integer.BYTES
+        ? -1
+        : ByteBuffer.wrap(batch).getInt(RecordBatches.BASE_SEQUENCE);
   }
 
   /**
@@ -216,9 +236,6 @@ public final class WriteHandler {
           connection.send(new WriteResponse(groupId, sequence, error, baseOffset));
         };
     byte[] batch = write.batch();
-    if (admitBatch(groupId, batch, /* isNative= */ true, callback) == null) {
-      return;
-    }
     WriteRequest request =
         new WriteRequest(
             WriteKind.NATIVE,
@@ -230,6 +247,9 @@ public final class WriteHandler {
             callback,
             connection instanceof VoteSender.VotingConnection,
             /* hasUniqueSequences= */ true);
+    if (!admitTransactionalBatch(groupId, request)) {
+      return;
+    }
     if (RecordBatches.isTransactional(batch)
         || ByteBuffer.wrap(batch).getLong(RecordBatches.PRODUCER_ID) != NO_PRODUCER_ID) {
       request.refuse(ErrorCode.INVALID_REQUEST);
@@ -282,24 +302,40 @@ public final class WriteHandler {
         });
   }
 
-  /** Returns the partition if it is led here and accepts {@code batch}; otherwise refuses. */
+  private boolean admitTransactionalBatch(int groupId, WriteRequest request) {
+    Predicate<PartitionLeader> isRetry =
+        leader -> request.hasUsedSequence(leader.getSequenceState(request.getProducerId()));
+    boolean isNative = request.kind() == WriteKind.NATIVE;
+    return admitBatch(groupId, request.batch(), isNative, isRetry, request.callback()) != null;
+  }
+
+  /**
+   * Returns the partition if it is led here and accepts {@code batch}; otherwise refuses.
+   *
+   * @param isRetry tells whether the batch has a used sequence, and so cannot be appended. It is
+   *     then exempt from the topic's settings, which may have changed since its original was stored
+   */
   private @Nullable Partition admitBatch(
-      int groupId, byte[] batch, boolean isNative, WriteCallback callback) {
+      int groupId,
+      byte[] batch,
+      boolean isNative,
+      Predicate<PartitionLeader> isRetry,
+      WriteCallback callback) {
     Partition partition = partitions.get(groupId);
+    PartitionLeader leader = partition == null ? null : partition.getLeader();
     ErrorCode error;
-    if (partition == null || !partition.isLeader()) {
+    if (partition == null || leader == null) {
       error = getRoutingError(groupId);
     } else if (partition.isInternal()) {
       error = ErrorCode.NOT_AUTHORIZED;
-    } else if (batch.length > partition.getMaxBatchBytes(isNative)
-        && !isIdempotentRetry(partition, batch)) {
+    } else if (batch.length > partition.getMaxBatchBytes(isNative) && !isRetry.test(leader)) {
       error = ErrorCode.LIMIT_EXCEEDED;
     } else {
       String defect = RecordBatches.validateBatch(batch);
       if (defect == null
           && partition.getTopicConfig().isCompacted()
           && RecordBatches.hasRecordWithoutKey(batch)
-          && !isIdempotentRetry(partition, batch)) {
+          && !isRetry.test(leader)) {
         defect = RecordBatches.MISSING_KEY;
       }
       if (defect == null) {
@@ -312,18 +348,14 @@ public final class WriteHandler {
     return null;
   }
 
-  /**
-   * Returns whether {@code batch} has a used sequence, and so cannot be appended. It is exempt from
-   * the topic's settings, which may have changed since its original was stored.
-   */
-  private static boolean isIdempotentRetry(Partition partition, byte[] batch) {
+  private static boolean isIdempotentRetry(
+      byte[] batch, LongFunction<@Nullable SequenceState> statesByKey) {
     BatchSequence header = BatchSequence.fromBatch(batch);
     if (header == null || RecordBatches.isTransactional(batch)) {
       return false;
     }
     SequenceState state =
-        Objects.requireNonNull(partition.getLeader())
-            .getSequenceState(new SequenceOwner.Idempotent(header.producerId()).getKey());
+        statesByKey.apply(new SequenceOwner.Idempotent(header.producerId()).getKey());
     return state != null
         && state.epoch() == header.epoch()
         && state.unwrapKafkaSequence(header.baseSequence()) < state.nextSequence();
