@@ -12,9 +12,12 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Translates the configuration of a Kafka client, ignoring what only tunes Kafka's own client. */
 public final class KafkaProperties {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaProperties.class);
   private static final Set<String> CONNECTION_NAMES =
       Set.of("bootstrap.servers", "client.id", "security.protocol");
   private static final Set<String> PRODUCER_NAMES =
@@ -62,7 +65,18 @@ public final class KafkaProperties {
    */
   public Map<String, Object> getConnectionProperties() {
     Map<String, Object> result = toMap();
-    result.keySet().removeIf(name -> !isConnectionProperty(name));
+    result.keySet().removeIf(name -> !CONNECTION_NAMES.contains(name) && !isSecurityProperty(name));
+    Object protocol = result.get("security.protocol");
+    boolean isPlaintext =
+        protocol == null || protocol.toString().strip().equalsIgnoreCase("PLAINTEXT");
+    if (isPlaintext) {
+      boolean hasIgnoredProperties = result.keySet().removeIf(KafkaProperties::isSecurityProperty);
+      if (hasIgnoredProperties && protocol == null) {
+        LOG.warn(
+            "Without security.protocol, ssl.* and sasl.* are ignored and nothing is encrypted");
+      }
+    }
+    result.computeIfPresent("bootstrap.servers", KafkaProperties::removeListenerNames);
     return result;
   }
 
@@ -82,7 +96,8 @@ public final class KafkaProperties {
       }
     }
     Map<String, Object> result = toMap();
-    result.keySet().removeIf(name -> !isConnectionProperty(name) && !PRODUCER_NAMES.contains(name));
+    result.keySet().retainAll(PRODUCER_NAMES);
+    result.putAll(getConnectionProperties());
     return result;
   }
 
@@ -115,7 +130,15 @@ public final class KafkaProperties {
     return Math.min(millis, Integer.MAX_VALUE);
   }
 
-  private static boolean isConnectionProperty(String name) {
-    return CONNECTION_NAMES.contains(name) || name.startsWith("ssl.") || name.startsWith("sasl.");
+  /** Kafka ignores the prefix of {@code PLAINTEXT://host:port}, whichever protocol it names. */
+  private static List<String> removeListenerNames(String name, Object servers) {
+    return ((List<?>) ConfigDef.parseType(name, servers, ConfigDef.Type.LIST))
+        .stream()
+            .map(server -> String.valueOf(server).strip().replaceFirst("^[\\w.%-]*://", ""))
+            .toList();
+  }
+
+  private static boolean isSecurityProperty(String name) {
+    return name.startsWith("ssl.") || name.startsWith("sasl.");
   }
 }
