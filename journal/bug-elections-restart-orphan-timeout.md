@@ -5,5 +5,5 @@
 - **Cause:** only the shard's leader measured the timeout, and a partition's outage reset it too.
 - **Fix:** every replica measures it, and an outage only pauses it. A logged start time was rejected, because it would count outages.
 - **Cost:** followers also scan the registrations each second.
-- **Limit:** a restarted controller measures from its start, so the abort is late if that one leads.
+- **Limit:** after all controllers restart at once, they measure from their start. A single one [adopts its peers' measurements](bug-rotating-controller-pauses-extend-timeout.md).
 - **Test:** `OrphanedTransactionTest.timesOutAcrossElections`.

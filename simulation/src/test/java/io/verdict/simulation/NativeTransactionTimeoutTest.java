@@ -3,39 +3,121 @@ package io.verdict.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.transaction.AbortReason;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A native transaction with the default timeout of 60 s stays open through a controller outage. */
+/** A native transaction with the default timeout of 60 s stays open through an outage. */
 class NativeTransactionTimeoutTest {
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+  private final OutcomeClients clients = new OutcomeClients(scenario);
+  private final VerdictProducer<String, String> producer = clients.openProducer(null);
+
+  @BeforeEach
+  void createTopic() {
+    clients.createTopic();
+  }
+
   @Test
   void commitsAfterAnOutageWithinItsTimeout() {
-    assertThat(commitAfterOutage(ofSeconds(30))).isInstanceOf(Committed.class);
+    Transaction transaction = clients.flushTransaction(producer);
+    stopMajority(scenario.cluster.controllers, ofSeconds(30));
+
+    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
   }
 
   @Test
-  @ExpectedToFail("outage-counts-towards-native-timeout: the producer's deadline is fixed")
   void commitsAfterAnOutageBeyondItsTimeout() {
-    assertThat(commitAfterOutage(ofSeconds(90))).isInstanceOf(Committed.class);
+    Transaction transaction = clients.flushTransaction(producer);
+    stopMajority(scenario.cluster.controllers, ofSeconds(90));
+
+    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
   }
 
-  private static Outcome commitAfterOutage(Duration outageDuration) {
-    Scenario scenario = Scenario.startCluster(3, 3, 1);
-    OutcomeClients clients = new OutcomeClients(scenario);
-    clients.createTopic();
-    VerdictProducer<String, String> producer = clients.openProducer(null);
+  @Test
+  void commitsAfterAPartitionOutageBeyondItsTimeout() {
     Transaction transaction = clients.flushTransaction(producer);
-    List<SimulatedNode> majority = scenario.cluster.controllers.subList(0, 2);
+    stopMajority(scenario.cluster.brokers, ofSeconds(90));
+
+    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void commitsAfterAPauseOfEachControllerMajority() {
+    Transaction transaction = clients.flushTransaction(producer);
+    for (SimulatedNode survivor : scenario.cluster.controllers) {
+      scenario.cluster.controllers.stream()
+          .filter(controller -> controller != survivor)
+          .forEach(controller -> controller.getProcess().pauseFor(ofSeconds(90)));
+      scenario.runFor(ofSeconds(95));
+    }
+
+    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void releasesReadersAfterTheTimeThatRemained() {
+    Transaction transaction = clients.flushTransaction(producer);
+    scenario.runFor(ofSeconds(40));
+    stopMajority(scenario.cluster.controllers, ofSeconds(90));
+    assertThat(getLastStableOffset()).isZero();
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(getLastStableOffset()).isPositive();
+    assertTimedOut(transaction);
+  }
+
+  @Test
+  void includesAPauseOfTheProducer() {
+    Transaction transaction = producer.beginTransaction();
+    clients.pauseProcess(ofSeconds(61));
+    scenario.runFor(ofSeconds(65));
+
+    assertTimedOut(transaction);
+  }
+
+  @Test
+  void endsAWaitingFlushAtTheTimeout() {
+    Transaction transaction = producer.beginTransaction();
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    producer.sendRecord(transaction, new ProducerRecord<>("outcomes", "order"));
+    CompletableFuture<Void> flush = producer.flushTransactionAsync(transaction);
+    scenario.runFor(ofSeconds(61));
+
+    assertThat(flush).isCompletedExceptionally();
+  }
+
+  private void stopMajority(List<SimulatedNode> nodes, Duration outageDuration) {
+    List<SimulatedNode> majority = nodes.subList(0, 2);
     majority.forEach(SimulatedNode::killProcess);
     scenario.runFor(outageDuration);
     majority.forEach(SimulatedNode::startProcess);
     scenario.runFor(ofSeconds(10));
+  }
+
+  private long getLastStableOffset() {
+    int groupId = scenario.cluster.getMetadata().getTopic("outcomes").groupIds()[0];
+    return scenario.cluster.findLeader(groupId).findPartition(groupId).getLastStableOffset();
+  }
+
+  private void assertTimedOut(Transaction transaction) {
+    assertThat(commitTransaction(transaction))
+        .isInstanceOfSatisfying(
+            Aborted.class,
+            aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.TIMED_OUT));
+  }
+
+  private Outcome commitTransaction(Transaction transaction) {
     return clients.waitFor(producer.commitTransactionAsync(transaction));
   }
 }

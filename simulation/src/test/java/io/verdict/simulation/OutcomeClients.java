@@ -64,6 +64,10 @@ final class OutcomeClients {
     process.stepWallClock(step);
   }
 
+  void pauseProcess(Duration duration) {
+    process.pauseFor(duration);
+  }
+
   Instant getNow() {
     return Instant.ofEpochMilli(loop.getWallClockMillis());
   }

@@ -99,6 +99,20 @@ class StockTransactionTimeoutTest {
     assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
   }
 
+  @Test
+  void includesPausesOfOneControllerAndOneBrokerAtATime() {
+    producer = client.initializeProducer(TRANSACTIONAL_ID, Duration.ofMinutes(2));
+    beginTransaction();
+    for (int round = 0; round < 30; round++) {
+      scenario.cluster.controllers.get(round % 3).getProcess().pauseFor(Duration.ofMillis(4_200));
+      scenario.cluster.brokers.get(round % 3).getProcess().pauseFor(Duration.ofMillis(4_200));
+      scenario.runFor(Duration.ofMillis(4_300));
+    }
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(commitTransaction()).isEqualTo(Errors.TRANSACTION_ABORTABLE);
+  }
+
   /** The metadata counts the added replica, but it is no voter. */
   @Test
   void expiresWhileAnAddedReplicaIsDown() {

@@ -388,6 +388,17 @@ public sealed interface CoordinatorMessage extends Message {
   record RegistrationResult(long requestId, ErrorCode error)
       implements CoordinatorMessage, NodeOnly {}
 
+  /**
+   * A shard's replica tells another how much of each registered transaction's timeout it has
+   * observed. Needs wire version 3.
+   */
+  @Tag(150)
+  record TransactionAges(int shard, List<TransactionAge> ages)
+      implements CoordinatorMessage, NodeOnly {}
+
+  /** An element of {@link TransactionAges}; {@code ageMillis} excludes outages. */
+  record TransactionAge(TransactionId transactionId, long ageMillis) {}
+
   /** A broker asks whether a Kafka transaction is certainly unused. Needs wire version 3. */
   @Tag(102)
   record GetTransactionUsage(long requestId, TransactionId transactionId)

@@ -44,6 +44,7 @@ import io.verdict.protocol.message.CoordinatorMessage.RegisterTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
 import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionAges;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
@@ -392,6 +393,10 @@ public final class Coordinator {
   }
 
   private void registerShardHandlers(MessageDispatcher dispatcher) {
+    dispatcher.register(
+        TransactionAges.class,
+        (connection, message) ->
+            runOnShard(message.shard(), shard -> shard.orphanedTransactions.mergeAges(message)));
     dispatcher.register(
         PropagateEpochs.class,
         (connection, message) ->

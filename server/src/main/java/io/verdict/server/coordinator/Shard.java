@@ -26,6 +26,7 @@ final class Shard implements StateMachine {
   private static final ThrottledLog UPGRADE_WAITS = new ThrottledLog(Shard.class);
 
   final DeferralMarker deferralMarker;
+  final OrphanedTransactions orphanedTransactions;
   private final EvidenceServer evidenceServer;
   private final LoopContext context;
   private final Replica replica;
@@ -34,7 +35,6 @@ final class Shard implements StateMachine {
   private final CoordinatorConfig config;
   private final Consumer<Replica> leadershipListener;
   private final LossDeclarer lossDeclarer;
-  private final OrphanedTransactions orphanedTransactions;
   private ShardState state;
   private @Nullable ShardLeader leader;
 
@@ -59,7 +59,7 @@ final class Shard implements StateMachine {
     this.lossDeclarer = new LossDeclarer(context, replica, lossPolicy);
     this.leadershipListener = leadershipListener;
     this.context = context;
-    orphanedTransactions = new OrphanedTransactions(context.cluster(), context.loop());
+    orphanedTransactions = new OrphanedTransactions(context, replica.getGroupId());
     this.replica = replica;
     this.store = store;
     this.brokers = brokers;
