@@ -2,6 +2,7 @@ package io.verdict.client.kafka;
 
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.util.concurrent.TimeoutException;
 
@@ -28,6 +29,13 @@ public final class CommitInDoubtException extends RuntimeException {
   /** Returns the handle for {@link VerdictAdmin#resolveOutcome}. It never expires. */
   public TransactionHandle getHandle() {
     return TransactionHandle.parse(handle);
+  }
+
+  /** Returns whether no later resolution can give the outcome, whatever an operator repairs. */
+  boolean isOutcomeLost() {
+    return getCause() instanceof VerdictException failure
+        && (failure.getErrorCode() == ErrorCode.OUTCOME_LOST
+            || failure.getErrorCode() == ErrorCode.UNKNOWN_PRODUCER);
   }
 
   /** Returns whether the cluster was unavailable, so that resolving again may give the outcome. */

@@ -56,6 +56,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   private static final long DEFAULT_MAX_BLOCK_MILLIS = 60_000;
   private static final long DEFAULT_LINGER_MILLIS = 5;
   private static final long DEFAULT_COMMIT_TIMEOUT_MILLIS = 9_000;
+  private static final long RESOLVE_BACKOFF_MILLIS = 500;
 
   private final NativeClients clients;
   private final Serializer<K> keySerializer;
@@ -340,15 +341,24 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
       try {
         return resolveHandle(ending.transaction().getHandle(), timeoutMillis);
       } catch (CommitInDoubtException inDoubt) {
-        if (!inDoubt.isClusterUnavailable() || !resolvesWithoutTimeout()) {
+        if (!resolvesWithoutTimeout() || inDoubt.isOutcomeLost() || !awaitResolveBackoff()) {
           ending.sends().failSends(inDoubt);
           throw inDoubt;
         }
         LoggerFactory.getLogger(VerdictKafkaProducer.class)
-            .warn("Transaction {} is still in doubt", inDoubt.getHandle());
+            .warn(
+                "Transaction {} is still in doubt: {}",
+                inDoubt.getHandle(),
+                String.valueOf(inDoubt.getCause()));
         timeoutMillis = maxBlockMillis;
       }
     }
+  }
+
+  /** Returns false after an interrupt or a close. An unreadable trust store fails at once. */
+  private boolean awaitResolveBackoff() {
+    Utils.sleep(RESOLVE_BACKOFF_MILLIS); // It keeps the interrupt status.
+    return !Thread.currentThread().isInterrupted() && !isClosed.get();
   }
 
   private FinalOutcome resolveHandle(TransactionHandle handle, long timeoutMillis) {

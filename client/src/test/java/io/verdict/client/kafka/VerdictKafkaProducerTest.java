@@ -38,6 +38,7 @@ class VerdictKafkaProducerTest {
   private final MockVerdictProducer<byte[], byte[]> cluster = new MockVerdictProducer<>();
   private OutcomeProducer<byte[], byte[]> nativeProducer = cluster;
   private boolean resolvesWithoutTimeout;
+  private final List<RuntimeException> resolverFailures = new ArrayList<>();
 
   @Test
   void runsCallbacksInOrderWithFinalOffsetsBeforeTheCommitReturns() {
@@ -124,6 +125,20 @@ class VerdictKafkaProducerTest {
   }
 
   @Test
+  void resolvesWithoutTimeoutThroughFailuresThatAnOperatorCanRepair() {
+    resolvesWithoutTimeout = true;
+    resolverFailures.add(new KafkaException("Failed to load the trust store"));
+    try (var producer = beginTransaction(60_000)) {
+      producer.send(RECORD);
+      cluster.dropNextCommitResponse();
+      cluster.failNextResolve(ErrorCode.NOT_AUTHORIZED);
+      producer.commitTransaction();
+    }
+    assertThat(resolverFailures).isEmpty();
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
+  }
+
+  @Test
   void failsIncompleteSendsAtAnAbortOrClose() {
     List<Future<RecordMetadata>> sends = new ArrayList<>();
     try (var producer = beginTransaction(60_000)) {
@@ -164,6 +179,9 @@ class VerdictKafkaProducerTest {
 
           @Override
           OutcomeResolver getResolver() {
+            if (!resolverFailures.isEmpty()) {
+              throw resolverFailures.remove(0);
+            }
             return cluster;
           }
         };

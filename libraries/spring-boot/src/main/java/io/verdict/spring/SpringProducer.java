@@ -12,6 +12,7 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
+import org.springframework.kafka.support.KafkaUtils;
 
 /** Keeps Spring from treating a commit in doubt as a rollback, and from skipping input. */
 final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
@@ -63,9 +64,12 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
     }
   }
 
-  /** After any exception, a listener container seeks back and processes its input again. */
+  /**
+   * After any exception, a listener container seeks back and processes its input again, even if it
+   * does not manage the transaction. The group id identifies a container's thread.
+   */
   @Override
   protected boolean resolvesWithoutTimeout() {
-    return hasConsumerOffsets;
+    return hasConsumerOffsets || KafkaUtils.getConsumerGroupId() != null;
   }
 }

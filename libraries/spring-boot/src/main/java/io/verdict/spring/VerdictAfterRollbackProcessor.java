@@ -1,20 +1,18 @@
 package io.verdict.spring;
 
-import io.verdict.client.RefusedException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.kafka.listener.ContainerProperties.EOSMode;
 import org.springframework.kafka.listener.DefaultAfterRollbackProcessor;
-import org.springframework.kafka.listener.ListenerUtils;
 import org.springframework.kafka.listener.MessageListenerContainer;
-import org.springframework.kafka.listener.SeekUtils;
 import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.util.backoff.BackOff;
 
@@ -23,8 +21,6 @@ import org.springframework.util.backoff.BackOff;
  * skips a record after ten failures; here only the listener's and the record's own failures count.
  */
 public class VerdictAfterRollbackProcessor<K, V> extends DefaultAfterRollbackProcessor<K, V> {
-  private static final long RETRY_BACKOFF_MILLIS = 200;
-
   /** Treats the listener's own failures as Spring does by default. */
   public VerdictAfterRollbackProcessor() {}
 
@@ -42,27 +38,33 @@ public class VerdictAfterRollbackProcessor<K, V> extends DefaultAfterRollbackPro
       Exception exception,
       boolean recoverable,
       EOSMode eosMode) {
-    // Without a transaction, the listener has not even seen the record.
-    if (!(exception instanceof CannotCreateTransactionException) && !isClusterFailure(exception)) {
+    if (isRedelivered(exception)) {
+      ClusterFailures.redeliverRecords(records, consumer, container);
+    } else {
       super.process(records, consumer, container, exception, recoverable, eosMode);
-      return;
-    }
-    SeekUtils.doSeeksToBegin(List.<ConsumerRecord<?, ?>>copyOf(records), consumer, logger);
-    try {
-      ListenerUtils.conditionalSleep(
-          () -> container == null || container.isRunning(), RETRY_BACKOFF_MILLIS);
-    } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
     }
   }
 
-  private static boolean isClusterFailure(@Nullable Throwable failure) {
-    if (failure instanceof TransactionAbortableException) {
-      return !(failure.getCause() instanceof InvalidRecordException);
-    }
-    return failure instanceof RefusedException
-        || failure instanceof ProducerFencedException
-        || failure instanceof TimeoutException
-        || (failure != null && isClusterFailure(failure.getCause()));
+  /** Spring Kafka 4 passes an empty {@code recordList} if the listener takes the whole poll. */
+  @Override
+  public void processBatch(
+      ConsumerRecords<K, V> records,
+      List<ConsumerRecord<K, V>> recordList,
+      Consumer<K, V> consumer,
+      @Nullable MessageListenerContainer container,
+      Exception exception,
+      boolean recoverable,
+      EOSMode eosMode) {
+    List<ConsumerRecord<K, V>> allRecords = new ArrayList<>();
+    records.forEach(allRecords::add);
+    super.processBatch(records, allRecords, consumer, container, exception, recoverable, eosMode);
+  }
+
+  private static boolean isRedelivered(Exception exception) {
+    // Without a transaction, the listener has not even seen the record.
+    return exception instanceof CannotCreateTransactionException
+        || ClusterFailures.isClusterFailure(exception)
+        || Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+            .anyMatch(TimeoutException.class::isInstance);
   }
 }

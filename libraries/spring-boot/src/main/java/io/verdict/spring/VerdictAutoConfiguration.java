@@ -9,7 +9,6 @@ import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.client.metrics.MeteredProducer;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -19,7 +18,7 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
-import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
+import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.ProducerFactory;
 
@@ -53,18 +52,9 @@ public class VerdictAutoConfiguration {
 
   /** A bean would reach only the container factories that Spring Boot configures. */
   @Bean
-  static BeanPostProcessor createVerdictRollbackPostProcessor() {
-    return new BeanPostProcessor() {
-      @Override
-      public Object postProcessAfterInitialization(Object bean, String beanName) {
-        if (bean instanceof AbstractKafkaListenerContainerFactory<?, ?, ?> factory
-            && new DirectFieldAccessor(factory).getPropertyValue("afterRollbackProcessor")
-                == null) {
-          factory.setAfterRollbackProcessor(new VerdictAfterRollbackProcessor<Object, Object>());
-        }
-        return bean;
-      }
-    };
+  static ListenerConfigurer createVerdictRollbackPostProcessor(
+      ObjectProvider<KafkaListenerEndpointRegistry> registries) {
+    return new ListenerConfigurer(registries);
   }
 
   @Bean("verdictProducer")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
@@ -47,6 +48,26 @@ class ListenerRollbackTest {
   @MethodSource("listRecordFailures")
   void skipsARecordThatAlwaysFails(Exception failure) {
     assertThat(skipsRecord(failure)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource({"listClusterFailures", "listRecordFailures"})
+  void seeksBackInABatchWithoutARecordList(Exception failure) {
+    try (var consumer = new MockConsumer<Object, Object>("earliest")) {
+      consumer.assign(List.of(PARTITION));
+      consumer.seek(PARTITION, 8);
+      var record = new ConsumerRecord<Object, Object>(PARTITION.topic(), 0, 7, "key", "value");
+      new VerdictAfterRollbackProcessor<Object, Object>()
+          .processBatch(
+              new ConsumerRecords<>(Map.of(PARTITION, List.of(record)), Map.of()),
+              List.of(),
+              consumer,
+              null,
+              failure,
+              false,
+              EOSMode.V2);
+      assertThat(consumer.position(PARTITION)).isEqualTo(7);
+    }
   }
 
   private static boolean skipsRecord(Exception failure) {

@@ -1,5 +1,6 @@
 package io.verdict.spring;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Map;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.springframework.kafka.support.KafkaUtils;
 
 class SpringProducerTest {
   @Test
@@ -28,6 +30,21 @@ class SpringProducerTest {
             .isInstanceOf(TimeoutException.class)
             .hasMessageContaining("quorum.timeout.ms=1000");
       }
+    }
+  }
+
+  @Test
+  void resolvesWithoutTimeoutOnlyOnAListenersThread() {
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", "127.0.0.1:9092", "transactional.id", "checkout-0");
+    // It does not connect before initTransactions.
+    try (var producer =
+        new SpringProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      assertThat(producer.resolvesWithoutTimeout()).isFalse();
+      KafkaUtils.setConsumerGroupId("billing");
+      assertThat(producer.resolvesWithoutTimeout()).isTrue();
+    } finally {
+      KafkaUtils.clearConsumerGroupId();
     }
   }
 }

@@ -1,0 +1,195 @@
+package io.verdict.spring;
+
+import static io.verdict.spring.ClusterFailures.isClusterFailure;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+import org.springframework.kafka.KafkaException;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.kafka.listener.FailedBatchProcessor;
+import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.support.TopicPartitionOffset;
+import org.springframework.util.backoff.FixedBackOff;
+
+/**
+ * Redelivers records after the cluster's failures, and passes all others to the container's own
+ * error handler. That handler runs before a rollback processor, and would skip or recover a record
+ * because of an outage.
+ */
+public final class VerdictErrorHandler implements CommonErrorHandler {
+  private final CommonErrorHandler delegate;
+  private final BatchProcessor batchProcessor = new BatchProcessor();
+
+  private VerdictErrorHandler(CommonErrorHandler delegate) {
+    this.delegate = delegate;
+  }
+
+  /** Wraps the error handler of a configured {@code container} before it starts. Idempotent. */
+  public static void installHandler(AbstractMessageListenerContainer<?, ?> container) {
+    CommonErrorHandler handler = container.getCommonErrorHandler();
+    if (handler == null && !isTransactional(container)) {
+      handler = new DefaultErrorHandler(); // As the container would choose when it starts.
+    }
+    if (handler != null && !(handler instanceof VerdictErrorHandler)) {
+      container.setCommonErrorHandler(new VerdictErrorHandler(handler));
+    }
+  }
+
+  @Override
+  public boolean handleOne(
+      Exception failure,
+      ConsumerRecord<?, ?> record,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container) {
+    if (!isClusterFailure(failure)) {
+      return delegate.handleOne(failure, record, consumer, container);
+    }
+    ClusterFailures.awaitBackoff(container);
+    return false;
+  }
+
+  @Override
+  public void handleRemaining(
+      Exception failure,
+      List<ConsumerRecord<?, ?>> records,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container) {
+    if (isClusterFailure(failure)) {
+      throw redeliverRecords(failure, records, consumer, container);
+    }
+    delegate.handleRemaining(failure, records, consumer, container);
+  }
+
+  @Override
+  public void handleBatch(
+      Exception failure,
+      ConsumerRecords<?, ?> records,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container,
+      Runnable invokeListener) {
+    if (!isClusterFailure(failure)) {
+      delegate.handleBatch(failure, records, consumer, container, invokeListener);
+    } else if (isTransactional(container)) {
+      throw redeliverRecords(failure, records, consumer, container);
+    } else {
+      batchProcessor.redeliverFromFailedRecord(failure, records, consumer, container);
+    }
+  }
+
+  @Override
+  public <K, V> ConsumerRecords<K, V> handleBatchAndReturnRemaining(
+      Exception failure,
+      ConsumerRecords<?, ?> records,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container,
+      Runnable invokeListener) {
+    return isClusterFailure(failure)
+        ? CommonErrorHandler.super.handleBatchAndReturnRemaining(
+            failure, records, consumer, container, invokeListener)
+        : delegate.handleBatchAndReturnRemaining(
+            failure, records, consumer, container, invokeListener);
+  }
+
+  @Override
+  public void handleOtherException(
+      Exception failure,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container,
+      boolean batchListener) {
+    delegate.handleOtherException(failure, consumer, container, batchListener);
+  }
+
+  @Override
+  public boolean seeksAfterHandling() {
+    return delegate.seeksAfterHandling();
+  }
+
+  @Override
+  public boolean deliveryAttemptHeader() {
+    return delegate.deliveryAttemptHeader();
+  }
+
+  @Override
+  public int deliveryAttempt(TopicPartitionOffset offset) {
+    return delegate.deliveryAttempt(offset);
+  }
+
+  @Override
+  public void clearThreadState() {
+    batchProcessor.clearThreadState();
+    delegate.clearThreadState();
+  }
+
+  @Override
+  public boolean isAckAfterHandle() {
+    return delegate.isAckAfterHandle();
+  }
+
+  @Override
+  public void setAckAfterHandle(boolean ack) {
+    delegate.setAckAfterHandle(ack);
+  }
+
+  @Override
+  public void onPartitionsAssigned(
+      Consumer<?, ?> consumer, Collection<TopicPartition> partitions, Runnable publishPause) {
+    delegate.onPartitionsAssigned(consumer, partitions, publishPause);
+  }
+
+  @SuppressWarnings({"deprecation", "removal"}) // The container still reads both properties.
+  private static boolean isTransactional(MessageListenerContainer container) {
+    ContainerProperties properties = container.getContainerProperties();
+    return properties.getKafkaAwareTransactionManager() != null
+        || properties.getTransactionManager() != null;
+  }
+
+  /** Returns the exception that keeps the container from committing the records' offsets. */
+  private static KafkaException redeliverRecords(
+      Exception failure,
+      Iterable<? extends ConsumerRecord<?, ?>> records,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container) {
+    ClusterFailures.redeliverRecords(records, consumer, container);
+    return new KafkaException(
+        "The cluster refused or aborted a transaction, so its input is redelivered",
+        KafkaException.Level.WARN,
+        failure);
+  }
+
+  /** Does not repeat the records before the one that a listener's exception names, if any. */
+  private static final class BatchProcessor extends FailedBatchProcessor {
+    BatchProcessor() {
+      super(
+          null,
+          new FixedBackOff(ClusterFailures.RETRY_BACKOFF_MILLIS, FixedBackOff.UNLIMITED_ATTEMPTS),
+          new CommonErrorHandler() {
+            @Override
+            public void handleBatch(
+                Exception failure,
+                ConsumerRecords<?, ?> records,
+                Consumer<?, ?> consumer,
+                MessageListenerContainer container,
+                Runnable invokeListener) {
+              throw redeliverRecords(failure, records, consumer, container);
+            }
+          });
+      setClassifications(Map.of(), true); // No wrapping exception prevents a retry.
+    }
+
+    void redeliverFromFailedRecord(
+        Exception failure,
+        ConsumerRecords<?, ?> records,
+        Consumer<?, ?> consumer,
+        MessageListenerContainer container) {
+      doHandle(failure, records, consumer, container, () -> {});
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.verdict.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.InitializingBean;
+import org.springframework.context.annotation.AnnotationConfigApplicationContext;
+import org.springframework.kafka.annotation.EnableKafka;
+import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.annotation.PartitionOffset;
+import org.springframework.kafka.annotation.TopicPartition;
+import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
+import org.springframework.kafka.listener.BatchListenerFailedException;
+import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.kafka.mock.MockConsumerFactory;
+import org.springframework.transaction.CannotCreateTransactionException;
+
+/** Runs a listener container over three records, of which the second fails twelve times. */
+class ListenerErrorHandlerTest {
+  private static final RuntimeException ABORT = new TransactionAbortableException("No quorum");
+
+  private final ConcurrentKafkaListenerContainerFactory<Object, Object> factory =
+      new ConcurrentKafkaListenerContainerFactory<>();
+  private final List<Long> processedOffsets = new CopyOnWriteArrayList<>();
+  private final List<Long> recoveredOffsets = new CopyOnWriteArrayList<>();
+  private final DefaultErrorHandler recoveringHandler =
+      new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
+
+  @EnableKafka
+  public static class RecordListener {
+    final Consumer<Long> processor;
+
+    RecordListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public void processRecord(ConsumerRecord<?, ?> record) {
+      processor.accept(record.offset());
+    }
+  }
+
+  @EnableKafka
+  public static class BatchListener {
+    final Consumer<Long> processor;
+
+    BatchListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        batch = "true",
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public void processRecords(ConsumerRecords<?, ?> records) {
+      records.forEach(record -> processor.accept(record.offset()));
+    }
+  }
+
+  @Test
+  void defaultHandlerSkipsNoRecordDuringAnOutage() throws InterruptedException {
+    runListener(RecordListener.class, ABORT, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversNoRecordDuringAnOutage(boolean seeksAfterError) throws InterruptedException {
+    recoveringHandler.setSeekAfterError(seeksAfterError);
+    factory.setCommonErrorHandler(recoveringHandler);
+    runListener(RecordListener.class, ABORT, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+    assertThat(recoveredOffsets).isEmpty();
+  }
+
+  @Test
+  void wrapsTheHandlerOfALaterCustomizer() throws InterruptedException {
+    runListener(
+        RecordListener.class,
+        ABORT,
+        () ->
+            factory.setContainerCustomizer(
+                container -> container.setCommonErrorHandler(recoveringHandler)));
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  static List<RuntimeException> listOtherFailures() {
+    return List.of(
+        new IllegalStateException(),
+        new CannotCreateTransactionException("The database is down"),
+        new TimeoutException("Topic charges not present in metadata"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOtherFailures")
+  void recoversARecordAfterOtherFailures(RuntimeException failure) throws InterruptedException {
+    factory.setContainerCustomizer(container -> container.setCommonErrorHandler(recoveringHandler));
+    runListener(RecordListener.class, failure, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(recoveredOffsets).containsExactly(1L);
+  }
+
+  @Test
+  void redeliversAWholeBatch() throws InterruptedException {
+    runListener(BatchListener.class, ABORT, () -> {});
+    assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
+  }
+
+  @Test
+  void redeliversABatchFromTheRecordThatTheListenerNames() throws InterruptedException {
+    runListener(
+        BatchListener.class,
+        new BatchListenerFailedException(
+            "Failed", ABORT, new ConsumerRecord<>("orders", 0, 1, "key", "value")),
+        () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  /** {@code laterBean} is initialized after the factory, and before the listener. */
+  private void runListener(
+      Class<?> listenerClass, RuntimeException failure, InitializingBean laterBean)
+      throws InterruptedException {
+    AtomicInteger failureCount = new AtomicInteger();
+    CountDownLatch lastRecord = new CountDownLatch(1);
+    Consumer<Long> processor =
+        offset -> {
+          if (offset == 1 && failureCount.incrementAndGet() <= 12) {
+            throw failure;
+          }
+          processedOffsets.add(offset);
+          if (offset == 2) {
+            lastRecord.countDown();
+          }
+        };
+    factory.setConsumerFactory(new MockConsumerFactory<>(ListenerErrorHandlerTest::createConsumer));
+    try (var context = new AnnotationConfigApplicationContext()) {
+      context.register(VerdictAutoConfiguration.class);
+      context.registerBean(
+          "kafkaListenerContainerFactory",
+          ConcurrentKafkaListenerContainerFactory.class,
+          () -> factory);
+      context.registerBean(InitializingBean.class, () -> laterBean);
+      context.registerBean(listenerClass, processor);
+      context.refresh();
+      assertThat(lastRecord.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  /** A {@link MockConsumer} discards what it has returned, so each poll adds the records again. */
+  private static MockConsumer<Object, Object> createConsumer() {
+    return new MockConsumer<>("earliest") {
+      @Override
+      public synchronized ConsumerRecords<Object, Object> poll(Duration timeout) {
+        for (int offset = 0; offset < 3 && paused().isEmpty(); offset++) {
+          addRecord(new ConsumerRecord<>("orders", 0, offset, "key", "value"));
+        }
+        return super.poll(timeout);
+      }
+    };
+  }
+}
