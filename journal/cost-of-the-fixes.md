@@ -85,6 +85,23 @@ Its first run had a second with a p99 of 8,356 during the warm-up.
 One overloaded run of three, against none of three, is consistent with [the fix](bug-election-collapse.md) but does not prove it. The permanent collapse did not occur on either commit.
 All six runs miss the workload's target, a p99 of 750.
 
+## Killed and paused nodes at 40,000/s
+
+```sh
+scripts/summarize-benchmark stand-in workloads/failures --set 'rate=0s:200,15s:1500,80s:40000' --set warmup=100s --set duration=60s
+```
+
+| Run | Commit | Commits/s | p50 | p99 | p99.9 | Longest | Server CPU each | Failed / `UNKNOWN` / refused | Elections | vCPU wait |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | d2e96af | 39,576 | 454 | 10,994 | 14,565 | 18,039 | 476 µs | 0 / 4,450 / 2,058,892 | 11 | 27.3 s |
+| 1 | b672aac | 39,570 | 414 | 1,358 | 1,825 | 2,638 | 478 µs | 0 / 0 / 0 | 5 | 8.2 s |
+| 2 | d2e96af | 39,578 | 416 | 988 | 1,317 | 1,930 | 455 µs | 0 / 0 / 0 | 5 | 75.4 s |
+| 2 | b672aac | 39,596 | 480 | 2,085 | 3,222 | 3,920 | 461 µs | 0 / 0 / 108,319 | 5 | 31.9 s |
+| 3 | d2e96af | 39,581 | 431 | 2,984 | 3,340 | 3,801 | 451 µs | 0 / 0 / 184,149 | 6 | 9.9 s |
+| 3 | b672aac | 39,106 | 1,318 | 7,852 | 11,911 | 19,825 | 472 µs | 0 / 0 / 4,956,216 | 9 | 6.3 s |
+
+Each commit refused calls in two runs of three, and only d2e96af returned `UNKNOWN`. All six runs miss the workload's target, a p99 of 900.
+
 ## Not measured
 
 The peak rate, separate machines, other faults, a cold start into full load, and the commits after those named above.
