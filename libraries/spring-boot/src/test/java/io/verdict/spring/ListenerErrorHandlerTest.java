@@ -32,7 +32,7 @@ import org.springframework.transaction.CannotCreateTransactionException;
 
 /** Runs a listener container over three records, of which the second fails twelve times. */
 class ListenerErrorHandlerTest {
-  private static final RuntimeException ABORT = new TransactionAbortableException("No quorum");
+  private final RuntimeException abort = new TransactionAbortableException("No quorum");
 
   private final ConcurrentKafkaListenerContainerFactory<Object, Object> factory =
       new ConcurrentKafkaListenerContainerFactory<>();
@@ -80,7 +80,7 @@ class ListenerErrorHandlerTest {
 
   @Test
   void defaultHandlerSkipsNoRecordDuringAnOutage() throws InterruptedException {
-    runListener(RecordListener.class, ABORT, () -> {});
+    runListener(RecordListener.class, abort, () -> {});
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
   }
 
@@ -89,7 +89,7 @@ class ListenerErrorHandlerTest {
   void recoversNoRecordDuringAnOutage(boolean seeksAfterError) throws InterruptedException {
     recoveringHandler.setSeekAfterError(seeksAfterError);
     factory.setCommonErrorHandler(recoveringHandler);
-    runListener(RecordListener.class, ABORT, () -> {});
+    runListener(RecordListener.class, abort, () -> {});
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
     assertThat(recoveredOffsets).isEmpty();
   }
@@ -98,7 +98,7 @@ class ListenerErrorHandlerTest {
   void wrapsTheHandlerOfALaterCustomizer() throws InterruptedException {
     runListener(
         RecordListener.class,
-        ABORT,
+        abort,
         () ->
             factory.setContainerCustomizer(
                 container -> container.setCommonErrorHandler(recoveringHandler)));
@@ -123,7 +123,7 @@ class ListenerErrorHandlerTest {
 
   @Test
   void redeliversAWholeBatch() throws InterruptedException {
-    runListener(BatchListener.class, ABORT, () -> {});
+    runListener(BatchListener.class, abort, () -> {});
     assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
   }
 
@@ -132,7 +132,7 @@ class ListenerErrorHandlerTest {
     runListener(
         BatchListener.class,
         new BatchListenerFailedException(
-            "Failed", ABORT, new ConsumerRecord<>("orders", 0, 1, "key", "value")),
+            "Failed", abort, new ConsumerRecord<>("orders", 0, 1, "key", "value")),
         () -> {});
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
   }
