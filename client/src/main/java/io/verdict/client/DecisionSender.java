@@ -7,12 +7,17 @@ import io.verdict.protocol.cluster.RequestTable;
 import io.verdict.protocol.cluster.RetryScheduler;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.protocol.transaction.KeyAge;
 import io.verdict.protocol.transaction.TransactionId;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -140,8 +145,23 @@ final class DecisionSender {
 
   private Message createCommit(Transaction transaction) {
     transaction.progress.commitRequestNanos = loop.getMonotonicNanos();
-    return transaction.registry.createCommitRequest(
-        transaction, transaction.progress.getParticipantGroupIds());
+    TransactionRegistry registry = transaction.registry;
+    var commit =
+        new CommitTransaction(
+            transaction.id,
+            transaction.progress.getParticipantGroupIds(),
+            transaction.idempotencyKey);
+    KeyAge keyAge = registry.computeKeyAge(transaction);
+    if (view.getMetadata().getClusterVersion() < Versions.V3) {
+      return keyAge == null ? commit : new CommitDatedTransaction(commit, keyAge);
+    }
+    // If this process crashes, no abort request follows a commit request that the network delays.
+    long deadlineNanos =
+        transaction.deadlineNanos + view.getTiming().getCommitDeadlineMarginNanos();
+    return new CommitWithDeadline(
+        commit,
+        keyAge,
+        registry.logTimeEstimator.estimateLogTimeMillis(transaction.id.shard(), deadlineNanos));
   }
 
   private void addRequest(Transaction transaction, Message message) {

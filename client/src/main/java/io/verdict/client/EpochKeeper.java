@@ -7,6 +7,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,13 @@ final class EpochKeeper {
   /** At most one request, with the shard that it is for. */
   private final RequestTable<Long, Integer> openRequests;
 
+  /** Without a quorum the reported log time stops, although that of the leader may continue. */
+  private final BitSet shardsWithQuorumAtRefresh = new BitSet();
+
   private long producerId = NONE;
   private int epoch = NONE;
   private boolean fenced;
+  private long openRequestNanos;
   private long lastRefreshNanos;
 
   /** {@code onOpenResult} receives NONE after each new epoch, or the error that ended an open. */
@@ -54,6 +59,7 @@ final class EpochKeeper {
   }
 
   private void requestSuccessor(long previousProducerId, int previousEpoch) {
+    openRequestNanos = loop.getMonotonicNanos();
     long requestId = loop.getRandom().nextLong();
     int shard = selectHomeShard();
     CoordinatorMessage.OpenProducer message =
@@ -97,6 +103,8 @@ final class EpochKeeper {
     if (response.error() == ErrorCode.NONE) {
       for (int shard = 0; shard < shardCount; shard++) {
         registry.resetLogTime(shard, response.logTimesMillis()[shard]);
+        registry.logTimeEstimator.recordSample(
+            shard, response.logTimesMillis()[shard], openRequestNanos);
       }
       producerId = response.producerId();
       epoch = response.epoch();
@@ -113,10 +121,19 @@ final class EpochKeeper {
     if (producerId != NONE && !fenced && nowNanos - lastRefreshNanos >= REFRESH_INTERVAL_NANOS) {
       lastRefreshNanos = nowNanos;
       for (int shard = 0; shard < shardCount; shard++) {
+        shardsWithQuorumAtRefresh.set(shard, view.hasQuorum(GroupIds.getShardGroupId(shard)));
         view.sendToLeader(
             GroupIds.getShardGroupId(shard),
             new CoordinatorMessage.RefreshProducer(shard, producerId, epoch));
       }
+    }
+  }
+
+  void receiveLogTime(CoordinatorMessage.LogTime response) {
+    registry.advanceLogTime(response.shard(), response.logTimeMillis());
+    if (shardsWithQuorumAtRefresh.get(response.shard())) {
+      registry.logTimeEstimator.recordSample(
+          response.shard(), response.logTimeMillis(), lastRefreshNanos);
     }
   }
 

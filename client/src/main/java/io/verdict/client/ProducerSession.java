@@ -93,7 +93,7 @@ final class ProducerSession implements GatewayClient.Listener {
     } else if (message instanceof CoordinatorMessage.KeyCoverageReport report) {
       driver.closedKeys.receiveReport(report);
     } else if (message instanceof CoordinatorMessage.LogTime logTime) {
-      registry.advanceLogTime(logTime.shard(), logTime.logTimeMillis());
+      epochKeeper.receiveLogTime(logTime);
     } else if (message instanceof ShardOverloaded report) {
       registry.pauseShard(report.shard(), TimeUnit.MILLISECONDS.toNanos(report.pauseMillis()));
     }

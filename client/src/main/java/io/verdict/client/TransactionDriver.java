@@ -113,6 +113,12 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     Decision decision = status.decision();
     if (decision != null) {
       registry.advanceLogTime(transaction.id.shard(), status.logTimeMillis());
+      if (transaction.progress.commitRequestNanos > 0) {
+        registry.logTimeEstimator.recordSample(
+            transaction.id.shard(),
+            status.logTimeMillis(),
+            transaction.progress.commitRequestNanos);
+      }
       decisions.finishRequest(transaction);
       if (decision.isCommitted()) {
         int shard = transaction.id.shard();

@@ -1,8 +1,5 @@
 package io.verdict.client;
 
-import io.verdict.protocol.message.CoordinatorMessage;
-import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
-import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.timing.ClientTiming;
 import io.verdict.protocol.transaction.KeyAge;
@@ -46,6 +43,7 @@ final class TransactionRegistry {
   final Clock clock;
   final UUID clusterId;
   final CallStatistics statistics = new CallStatistics();
+  final LogTimeEstimator logTimeEstimator;
   private final int shardCount;
   private final long maxInFlightCount;
   private final long maxMemoryBytes;
@@ -79,6 +77,7 @@ final class TransactionRegistry {
     quorumExpiryNanos = new AtomicLongArray(shardCount);
     diskFullFlags = new AtomicIntegerArray(shardCount);
     logTimesMillis = new AtomicLongArray(shardCount);
+    logTimeEstimator = new LogTimeEstimator(shardCount);
     nextSequences = new long[shardCount];
     inFlightRefusal =
         new RefusedException(
@@ -299,17 +298,13 @@ final class TransactionRegistry {
         clusterId, key, Math.max(0, logTimeMillis - ageMillis), creationTime != null);
   }
 
-  /** Returns the commit request of {@code transaction}. */
-  CoordinatorMessage createCommitRequest(Transaction transaction, int[] participantGroupIds) {
-    var commit =
-        new CommitTransaction(transaction.id, participantGroupIds, transaction.idempotencyKey);
+  /** Returns null if {@code transaction} has no key with a creation time. */
+  @Nullable KeyAge computeKeyAge(Transaction transaction) {
     KeyCreationTime creationTime = transaction.keyCreationTime;
-    if (creationTime == null) {
-      return commit;
-    }
     long logTimeMillis = logTimesMillis.get(transaction.id.shard());
-    return new CommitDatedTransaction(
-        commit, new KeyAge(creationTime.computeAgeMillis(clock), logTimeMillis));
+    return creationTime == null
+        ? null
+        : new KeyAge(creationTime.computeAgeMillis(clock), logTimeMillis);
   }
 
   boolean reserveMemory(long bytes) {

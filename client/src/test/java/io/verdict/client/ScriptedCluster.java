@@ -251,7 +251,11 @@ final class ScriptedCluster implements ConnectionHandler {
     }
   }
 
-  private void receiveRequest(Requester connection, Message message) {
+  private void receiveRequest(Requester connection, Message request) {
+    Message message =
+        request instanceof CoordinatorMessage.CommitWithDeadline wrapper
+            ? wrapper.commit()
+            : request;
     requests.add(message);
     if (holdFilter.test(message)) {
       heldRequests.add(() -> answerRequest(connection, message));

@@ -20,7 +20,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of gateway must not look like the loss of the producer, whenever it happens. */
 class GatewayChangeTest {
@@ -72,7 +71,6 @@ class GatewayChangeTest {
   }
 
   @Test
-  @ExpectedToFail("timed-out-transaction-commits: a commit request has no deadline")
   void commitThatTheNetworkDelayedBeyondItsTimeoutAborts() {
     assertDelayedCommitAborts(/* pauses= */ false);
   }

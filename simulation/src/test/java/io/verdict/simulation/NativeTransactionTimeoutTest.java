@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A native transaction with the default timeout of 60 s stays open through an outage. */
 class NativeTransactionTimeoutTest {
@@ -95,6 +98,47 @@ class NativeTransactionTimeoutTest {
     scenario.runFor(ofSeconds(61));
 
     assertThat(flush).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 55})
+  void commitsInOneAttemptAfterAPauseOfAllControllers(int idleSeconds) {
+    scenario.runFor(ofSeconds(idleSeconds));
+    scenario.cluster.controllers.forEach(node -> node.getProcess().pauseFor(ofSeconds(100)));
+    scenario.runFor(ofSeconds(105));
+
+    assertCommitsInOneAttempt();
+  }
+
+  @Test
+  void commitsInOneAttemptAfterAResponseWaitedForThePausedProducer() {
+    for (int index = 0; index < 20; index++) {
+      var unused = producer.commitTransactionAsync(producer.beginTransaction("key-" + index));
+    }
+    scenario.cluster.controllers.forEach(node -> node.getProcess().pauseFor(Duration.ofMillis(50)));
+    scenario.runFor(Duration.ofMillis(10));
+    clients.pauseProcess(ofSeconds(40));
+    scenario.runFor(ofSeconds(45));
+
+    assertCommitsInOneAttempt();
+  }
+
+  @Test
+  @ExpectedToFail("timed-out-transaction-commits: no node knows when the transaction began")
+  void reportsAnUnsentTransactionAsAbortedAfterItsTimeout() {
+    Transaction transaction = producer.beginTransaction();
+    clients.killProcess();
+    scenario.runFor(ofSeconds(75));
+    OutcomeClients observer = new OutcomeClients(scenario);
+
+    assertThat(observer.waitFor(observer.admin.getStatusAsync(transaction.getHandle())).state())
+        .hasToString("ABORTED");
+  }
+
+  private void assertCommitsInOneAttempt() {
+    assertThat(clients.commitKey(producer, "order", null))
+        .isInstanceOfSatisfying(
+            Committed.class, committed -> assertThat(committed.attemptCount()).isOne());
   }
 
   private void stopMajority(List<SimulatedNode> nodes, Duration outageDuration) {

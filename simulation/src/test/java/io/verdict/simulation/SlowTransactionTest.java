@@ -11,7 +11,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
-import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
 import io.verdict.protocol.message.EvidenceMessage;
 import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
@@ -136,7 +136,7 @@ class SlowTransactionTest {
     dropFilter =
         (target, message) ->
             message instanceof ClientRequest request
-                && MessageCodec.INSTANCE.decode(request.message()) instanceof CommitTransaction;
+                && MessageCodec.INSTANCE.decode(request.message()) instanceof CommitWithDeadline;
     CompletableFuture<Outcome> outcome =
         slowProducer.getClient().commitTransactionAsync(slowTransaction);
     passSlowTransaction();

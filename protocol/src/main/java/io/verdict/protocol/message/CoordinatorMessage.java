@@ -217,6 +217,16 @@ public sealed interface CoordinatorMessage extends Message {
       implements CoordinatorMessage {}
 
   /**
+   * As {@link CommitTransaction}, or with {@code keyAge} as {@link CommitDatedTransaction}, but
+   * aborts an undecided transaction once the shard's log time exceeds {@code
+   * deadlineLogTimeMillis}. Needs cluster version 3.
+   */
+  @Tag(151)
+  record CommitWithDeadline(
+      CommitTransaction commit, @Nullable KeyAge keyAge, long deadlineLogTimeMillis)
+      implements CoordinatorMessage {}
+
+  /**
    * As {@link LookupKey}, or with {@code resolve} as {@link ResolveKey}. If the key may have had a
    * commit that the shard no longer stores, the answer is an error, and the key is not closed.
    */

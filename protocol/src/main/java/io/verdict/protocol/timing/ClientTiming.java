@@ -24,6 +24,14 @@ public record ClientTiming(Timing base) {
     return PromiseLimits.COMMIT_NANOS / 3;
   }
 
+  /**
+   * Returns how long after its transaction's timeout a shard accepts a commit request. It exceeds
+   * the age of a reported log time, and leaves time for the shard's next entry.
+   */
+  public long getCommitDeadlineMarginNanos() {
+    return 2 * PromiseLimits.ABORT_NANOS / 3;
+  }
+
   /** Returns the interval of a producer's checks of its gateways. */
   public long getGatewayCheckNanos() {
     return base.getResponseNanos() / 4;

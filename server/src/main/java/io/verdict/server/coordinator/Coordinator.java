@@ -15,6 +15,7 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitEvenIfEmpty;
 import io.verdict.protocol.message.CoordinatorMessage.CommitRemainingPartitions;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.CurrentTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.DeletionsMarked;
@@ -179,6 +180,15 @@ public final class Coordinator {
         CommitTransaction.class,
         (connection, message) -> routeRequest(TransactionRequest.fromMessage(connection, message)));
     dispatcher.register(
+        CommitWithDeadline.class,
+        (connection, message) ->
+            routeRequest(
+                TransactionRequest.fromCommit(
+                    connection,
+                    message.commit(),
+                    message.keyAge(),
+                    message.deadlineLogTimeMillis())));
+    dispatcher.register(
         RelayedCommit.class,
         (relay, message) ->
             dispatcher.onMessage(brokers.openClientConnection(relay, message), message.commit()));
@@ -306,7 +316,11 @@ public final class Coordinator {
         CommitDatedTransaction.class,
         (connection, message) ->
             routeRequest(
-                TransactionRequest.fromCommit(connection, message.commit(), message.keyAge())));
+                TransactionRequest.fromCommit(
+                    connection,
+                    message.commit(),
+                    message.keyAge(),
+                    TransactionRequest.Commit.NO_DEADLINE)));
     dispatcher.register(
         GetKeyCoverage.class,
         (connection, message) -> {

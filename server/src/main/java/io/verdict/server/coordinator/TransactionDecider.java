@@ -201,6 +201,8 @@ final class TransactionDecider {
       appendAbort(pending, AbortReason.KEY_CLOSED, null);
     } else if (!request.omitsDeletedPartitions() && hasDeletedParticipant(pending)) {
       appendAbort(pending, AbortReason.WRITE_FAILED, null);
+    } else if (state.getLogTimeMillis() > request.deadlineLogTimeMillis()) {
+      appendAbort(pending, AbortReason.TIMED_OUT, null);
     } else {
       LongConsumer onCommit = index -> completeDecision(pending, new Decision.Commit(index));
       String key = request.idempotencyKey();

@@ -51,9 +51,12 @@ sealed interface TransactionRequest {
       int[] participantGroupIds,
       @Nullable String idempotencyKey,
       @Nullable KeyAge keyAge,
+      long deadlineLogTimeMillis,
       boolean awaitsInquiry,
       boolean omitsDeletedPartitions)
       implements TransactionRequest {
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+
     @Override
     public boolean hasValidArguments(int shardCount) {
       return idempotencyKey == null
@@ -125,17 +128,21 @@ sealed interface TransactionRequest {
   }
 
   static TransactionRequest fromMessage(Connection connection, CommitTransaction message) {
-    return fromCommit(connection, message, null);
+    return fromCommit(connection, message, null, Commit.NO_DEADLINE);
   }
 
   static TransactionRequest fromCommit(
-      Connection connection, CommitTransaction message, @Nullable KeyAge keyAge) {
+      Connection connection,
+      CommitTransaction message,
+      @Nullable KeyAge keyAge,
+      long deadlineLogTimeMillis) {
     return new Commit(
         new Requester.Client(connection),
         message.transactionId(),
         message.participantGroupIds(),
         message.idempotencyKey(),
         keyAge,
+        deadlineLogTimeMillis,
         // A node commits for a Kafka producer, which names no participants.
         message.participantGroupIds().length == 0 && connection.getPeer().node() != null,
         /* omitsDeletedPartitions= */ false);
@@ -148,6 +155,7 @@ sealed interface TransactionRequest {
         new int[0],
         null,
         null,
+        Commit.NO_DEADLINE,
         /* awaitsInquiry= */ false,
         /* omitsDeletedPartitions= */ false);
   }
@@ -159,6 +167,7 @@ sealed interface TransactionRequest {
         new int[0],
         null,
         null,
+        Commit.NO_DEADLINE,
         /* awaitsInquiry= */ false,
         /* omitsDeletedPartitions= */ true);
   }

@@ -43,6 +43,7 @@ import io.verdict.protocol.message.CoordinatorMessage.AbortTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CloseProducer;
 import io.verdict.protocol.message.CoordinatorMessage.CommitDatedTransaction;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
+import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.DescribeProducers;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
 import io.verdict.protocol.message.CoordinatorMessage.GetNumberedStatus;
@@ -193,6 +194,11 @@ public final class MessageGuard {
         CommitDatedTransaction.class,
         (principal, dated) -> authorizeCommit(principal, dated.commit()),
         (dated, error) -> new TransactionStatus(dated.commit().transactionId(), error, null, 0));
+    addRule(
+        CommitWithDeadline.class,
+        (principal, request) -> authorizeCommit(principal, request.commit()),
+        (request, error) ->
+            new TransactionStatus(request.commit().transactionId(), error, null, 0));
   }
 
   private ErrorCode authorizeCommit(String principal, CommitTransaction commit) {
