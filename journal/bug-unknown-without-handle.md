@@ -1,9 +1,17 @@
-# Open: `UNKNOWN` can lack a handle
+# `UNKNOWN` could lack a handle (partly open)
 
 - **Found by:** an independent reader of the documents' promises.
-- **Shows:** `txn commit --key` or an HTTP commit fails before its producer starts the call, and reports `UNKNOWN` without a handle. Resolving the key works.
-- **Cause:** a key handle contains the cluster id and a log time of its shard, which only an open producer has.
-- **Why it stays open:** two designs were worked through, and neither was built, because each breaks another promise.
-  - A handle without a cluster id is the only kind that a client can create before any node has answered. Resolved in the wrong cluster, it would close the key there and answer `ABORTED` for a committed order. A handle of another cluster must be an error.
-  - An HTTP node knows its cluster id, and could use the log time 0. That handle gets `EXPIRED` under a key retention and `OUTCOME_LOST` after any restore, where resolving the key with its creation time gets an answer. A new format with a wall-clock time would avoid that, but released clients could not parse it.
-- **Test:** `ClientCommandsIT.givesAHandleForAKeyIfNoProducerOpens`, expected to fail.
+- **Showed:** `txn commit --key` or an HTTP commit failed before its producer started the call, and reported `UNKNOWN` without a handle. Resolving the key worked.
+- **Cause:** a key handle contains the cluster id and a log time of its shard, and only a commit call created one.
+- **Fix:** a serving node gives a handle for every parsed request, and the command does once any node has answered. An open producer supplies the log time.
+  Otherwise it is 0, which is safe, and gets a final answer with permanent keys and no loss.
+- **Cost:** two public methods, `VerdictProducer.createKeyHandle` and `VerdictException.getClusterId`.
+- **Tests:** `HttpCommitIT.givesAResolvableHandleIfNoProducerOpens` and `givesAnErrorStatusOnlyIfNoCopyCanHaveCommitted`.
+
+## Open
+
+- **No node answers** (`ClientCommandsIT.givesAHandleForAKeyIfNoProducerOpens`, expected to fail). No fix exists: the command's state is the same whichever cluster it was meant for,
+  so either every cluster accepts its handle or none does. In the first case the wrong cluster answers `ABORTED` for a committed order, where promise 2 requires an error.
+- **The log time 0** gets `EXPIRED` under a key retention, and `OUTCOME_LOST` after any restore or recovery, where resolving the key gets an answer. A wall-clock time in the handle
+  was rejected, because a fast clock would turn a lost or expired commit into `ABORTED`.
+- **An unparsed request** has no known key. Parsing before the authentication and the overload check would remove the limits that they enforce. A node in its startup check gives no handle either.

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +97,15 @@ final class TransactionCommand {
     try {
       producer = VerdictProducer.open(properties, new StringSerializer(), new StringSerializer());
     } catch (VerdictException failure) {
+      UUID clusterId = failure.getClusterId();
+      KeyHandle handle = null;
+      if (key != null && clusterId != null) {
+        keyOptions.checkUnambiguous(key, clusterId);
+        handle = KeyHandle.createWithoutLogTime(clusterId, key);
+      }
       // Another instance may have committed the key, so a key is never merely refused.
       return new OutcomeReport(key == null ? Answer.REFUSED : Answer.UNKNOWN)
+          .addField("handle", handle)
           .addField("key", key)
           .addField("reason", failure.getErrorCode())
           .addField("detail", failure.getMessage())

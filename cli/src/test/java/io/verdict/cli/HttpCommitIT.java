@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.verdict.bench.FaultSchedule;
 import io.verdict.cli.HttpProbe.Reply;
+import io.verdict.protocol.transaction.KeyHandle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -102,13 +103,41 @@ class HttpCommitIT {
     for (String target : List.of("'topic': 'absent'", "'topic': 'orders', 'partition': 2")) {
       Reply rejected = broker.commitRecord("no-partition", target + ", 'value': null");
       assertUnknown(rejected, "REJECTED");
-      assertThat(rejected.getField("handle")).as("the shared producer's handle").isEmpty();
+      assertThat(rejected.getField("detail"))
+          .as("a refusal before the shared producer")
+          .contains("or lacks the record's partition");
+      assertThat(KeyHandle.parse(rejected.getField("handle")).logTimeMillis()).isPositive();
     }
 
     cluster.processes().getNode(1).killProcess();
     await()
         .atMost(TIMEOUT)
         .untilAsserted(() -> assertUnknown(broker.commitRecord("no-quorum", ORDER), "NO_QUORUM"));
+  }
+
+  @Test
+  void givesAResolvableHandleIfNoProducerOpens() throws Exception {
+    assertThat(broker.commitRecord("before-outage", ORDER).statusCode()).isEqualTo(200);
+    LocalNode restarted = cluster.processes().getNode(3);
+    restarted.killProcess();
+    cluster.processes().startCluster();
+    HttpProbe probe = new HttpProbe(HttpClient.newHttpClient(), restarted.readHttpUrl(), List.of());
+    cluster.processes().getNode(1).killProcess();
+
+    Reply committed = probe.commitRecord("before-outage", ORDER);
+    Reply uncommitted = probe.commitRecord("during-outage", ORDER);
+    String output =
+        cluster
+            .runClientCommand("txn", "commit", "--key=during-outage", "--record=orders:k:v")
+            .output();
+
+    assertUnknown(uncommitted, "UNAVAILABLE");
+    assertThat(output).contains("UNKNOWN", "handle: " + uncommitted.getField("handle"));
+    waitUntilCommitsSucceed();
+    assertThat(broker.resolveOutcome("handle", committed.getField("handle")).getField("outcome"))
+        .isEqualTo("COMMITTED");
+    assertThat(broker.resolveOutcome("handle", uncommitted.getField("handle")).getField("outcome"))
+        .isEqualTo("ABORTED");
   }
 
   @ParameterizedTest

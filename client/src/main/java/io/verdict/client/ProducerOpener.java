@@ -5,6 +5,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +88,16 @@ final class ProducerOpener implements GatewayClient.Listener {
                 config.getLong(timeoutProperty),
                 error == null ? "" : "; last error: " + error);
     ClusterDescription description = cluster.getDescription();
+    UUID clusterId = description == null ? null : description.clusterId();
     if (description != null
         && IntStream.range(0, description.shardCount())
             .map(GroupIds::getShardGroupId)
             .anyMatch(groupId -> cluster.hasQuorum(groupId) && cluster.isDiskFull(groupId))) {
       opened.completeExceptionally(
           new VerdictException(
-              ErrorCode.DISK_FULL, "No majority of the controllers had free disk space" + suffix));
+              ErrorCode.DISK_FULL,
+              "No majority of the controllers had free disk space" + suffix,
+              clusterId));
       return;
     }
     Address outdatedAddress = cluster.getOutdatedNodeAddress();
@@ -105,7 +109,8 @@ final class ProducerOpener implements GatewayClient.Listener {
               "This client is newer than "
                   + (outdatedAddress == null ? "the cluster" : "the node at " + outdatedAddress)
                   + ". Upgrade all nodes before the producers: the cluster did not reach version 2"
-                  + suffix));
+                  + suffix,
+              clusterId));
       return;
     }
     opened.completeExceptionally(
@@ -115,6 +120,6 @@ final class ProducerOpener implements GatewayClient.Listener {
                 "No server of bootstrap.servers=%s answered%s"
                     .formatted(config.getBootstrapAddresses(), suffix))
             : new VerdictException(
-                ErrorCode.NO_QUORUM, "The controllers showed no quorum" + suffix));
+                ErrorCode.NO_QUORUM, "The controllers showed no quorum" + suffix, clusterId));
   }
 }

@@ -196,7 +196,8 @@ final class ProducerSession implements GatewayClient.Listener {
               error,
               error == ErrorCode.PRODUCER_FENCED
                   ? "Another producer opened the same transactional.id at the same time"
-                  : "The cluster refused to open the producer: " + error));
+                  : "The cluster refused to open the producer: " + error,
+              registry.clusterId));
       return;
     }
     hasEpoch = true;

@@ -149,6 +149,16 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   }
 
   /**
+   * Returns the handle that an {@link Unknown} of {@link #commitRecords(String, Instant, List)}
+   * would have now, for a caller that refuses an order itself. It sends nothing.
+   */
+  public KeyHandle createKeyHandle(String idempotencyKey, @Nullable Instant keyCreationTime) {
+    Limits.checkKey("idempotencyKey", idempotencyKey);
+    return registry.createKeyHandle(
+        idempotencyKey, KeyCreationTime.fromInstant(keyCreationTime, loop));
+  }
+
+  /**
    * Commits {@code records} at most once per {@code idempotencyKey}, across all producers of the
    * cluster, and retries aborted attempts until {@code commit.timeout.ms}. The outcome is the
    * key's:

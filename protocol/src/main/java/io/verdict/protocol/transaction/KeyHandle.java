@@ -18,6 +18,14 @@ public record KeyHandle(UUID clusterId, String key, long logTimeMillis, boolean 
     this(clusterId, key, logTimeMillis, false);
   }
 
+  /**
+   * Creates a handle before the key's shard has reported a log time. It is as old as the cluster,
+   * so after an expiry or a loss of keys it may get an error, but never a wrong answer.
+   */
+  public static KeyHandle createWithoutLogTime(UUID clusterId, String key) {
+    return new KeyHandle(clusterId, key, 0);
+  }
+
   /** As {@link Handle#parse}, but also rejects a transaction handle. */
   public static KeyHandle parse(String text) {
     if (Handle.parse(text) instanceof KeyHandle handle) {

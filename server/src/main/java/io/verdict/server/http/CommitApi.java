@@ -5,6 +5,7 @@ import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
+import io.verdict.protocol.transaction.KeyHandle;
 import io.verdict.protocol.transaction.Limits;
 import java.time.Instant;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +54,12 @@ final class CommitApi {
         access
             .authenticateRequest(request)
             .thenCompose(principal -> authorizeParsing(principal, request));
+    AtomicReference<@Nullable CommitRequest> parsed = new AtomicReference<>();
     CompletableFuture<CommitRequest> authorized =
         authentication.thenComposeAsync(
             principal -> {
               CommitRequest commit = parseCommit(request);
+              parsed.set(commit);
               return authorizeCommit(principal, commit).thenApply(unused -> commit);
             },
             request.executor());
@@ -76,7 +80,35 @@ final class CommitApi {
                                 + ADMISSION_TIMEOUT_MILLIS
                                 + " ms")
                         : failure))
-        .thenCompose(openProducer -> startCommit(openProducer, authorized.join(), request));
+        .thenCompose(openProducer -> startCommit(openProducer, authorized.join(), request))
+        .exceptionallyAsync(
+            failure ->
+                CommitResponses.describeError(
+                    HttpError.fromFailure(failure), createHandle(parsed.get(), request)),
+            request.executor());
+  }
+
+  /** Returns null if the key or the cluster id is not known yet. */
+  private @Nullable KeyHandle createHandle(@Nullable CommitRequest commit, Request request) {
+    if (commit == null || !node.isServing()) {
+      return null;
+    }
+    VerdictProducer<byte[], byte[]> openProducer = findOpenProducer();
+    if (openProducer != null) {
+      try {
+        return openProducer.createKeyHandle(
+            commit.key(), node.readClock(request).toNodeTime(commit.keyCreationTime()));
+      } catch (IllegalArgumentException | HttpError unknownAge) {
+        // A handle without a log time is safe for a key of any age.
+      }
+    }
+    return KeyHandle.createWithoutLogTime(node.getIdentity().clusterId(), commit.key());
+  }
+
+  private synchronized @Nullable VerdictProducer<byte[], byte[]> findOpenProducer() {
+    return producer != null && producer.isDone() && !producer.isCompletedExceptionally()
+        ? producer.join()
+        : null;
   }
 
   private CompletableFuture<String> authorizeParsing(String principal, Request request) {

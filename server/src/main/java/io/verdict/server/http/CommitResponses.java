@@ -2,7 +2,9 @@ package io.verdict.server.http;
 
 import io.verdict.client.Outcome;
 import io.verdict.client.RecordPosition;
+import io.verdict.protocol.transaction.KeyHandle;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +42,12 @@ final class CommitResponses {
   }
 
   /** Credentials, ACLs and load change, so an earlier copy may have passed where this one fails. */
-  static Response describeError(HttpError error) {
+  static Response describeError(HttpError error, @Nullable KeyHandle handle) {
     return error.isMalformed()
         ? error.toResponse()
         : Response.createJson(
-            202, new UnknownBody("UNKNOWN", null, error.getCode(), error.getMessage()));
+            202,
+            new UnknownBody(
+                "UNKNOWN", Objects.toString(handle, null), error.getCode(), error.getMessage()));
   }
 }

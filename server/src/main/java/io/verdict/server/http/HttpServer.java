@@ -122,7 +122,7 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private CompletableFuture<Response> handleRequest(Request request) {
     boolean isCommit = request.isCommit();
     Function<HttpError, Response> describeError =
-        isCommit ? CommitResponses::describeError : HttpError::toResponse;
+        isCommit ? error -> CommitResponses.describeError(error, null) : HttpError::toResponse;
     Semaphore requestPermits = isCommit ? commitPermits : queryPermits;
     if (!requestPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(
