@@ -10,4 +10,4 @@
   with an available shard ignores the producer's extensions, and the producer ignores a single broker's pauses.
 - **Limits:** those of stock transactions. An outage also counts while a flush or a commit call waits: nothing else ends a flush, and promise 1 bounds a commit.
   A producer cannot tell its own isolation from an outage, so that extends a transaction without flushed records. Released clients keep their fixed deadline.
-- **Tests:** `NativeTransactionTimeoutTest`.
+- **Tests:** `NativeTransactionTimeoutTest`. The independent check's `EXPIRED_COMMIT` required the old behaviour; it now subtracts the declared outages, and nothing else.

@@ -98,7 +98,9 @@ final class TimingChecks {
   }
 
   private void checkDelivered(Submission submission, List<Delivery> received) {
-    long ageMicros = submission.endCall().startMicros() - submission.beginMicros();
+    long ageMicros =
+        Outage.getTotalAvailableMicros(
+            new Interval(submission.beginMicros(), submission.endCall().startMicros()), outages);
     // A stock producer's timeout starts only when a broker has its first record.
     report.require(
         ageMicros <= timeoutMicros || !submission.ending().isNative(),

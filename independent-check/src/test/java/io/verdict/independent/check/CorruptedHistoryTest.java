@@ -35,6 +35,17 @@ class CorruptedHistoryTest {
     assertThat(history.findViolations()).isEmpty();
   }
 
+  @Test
+  void subtractsOnlyTheDurationOfAnOutageFromTheAgeOfACommit() {
+    HistoryFixture history = new HistoryFixture();
+    history.first.begin = 6.9;
+    history.addOutage(Outage.Kind.ANY, 9, 9.05);
+    assertThat(history.findViolations()).containsExactly(Violation.EXPIRED_COMMIT);
+
+    history.addOutage(Outage.Kind.ANY, 10, 10.1);
+    assertThat(history.findViolations()).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("listCorruptions")
   void detectsCorruption(Corruption corruption) {
