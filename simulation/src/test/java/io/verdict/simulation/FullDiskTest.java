@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -174,6 +175,38 @@ class FullDiskTest {
       epoch.setProducerEpoch((short) (epoch.producerEpoch() + 1));
       scenario.runFor(Duration.ofMillis(20));
     }
+  }
+
+  @Test
+  void drainAvoidsAFullBroker() {
+    Scenario larger = Scenario.startCluster(3, 6, 3);
+    int drainedId = larger.cluster.brokers.get(0).getNodeId();
+    fillDisks(List.of(larger.cluster.brokers.get(3)));
+    larger.runFor(Duration.ofSeconds(5));
+
+    larger.performOperation(new AdminOperation.DrainBroker(drainedId, /* draining= */ true));
+    larger.runFor(Duration.ofMinutes(1));
+
+    assertThat(larger.cluster.getMetadata().getPartitions())
+        .allSatisfy(partition -> assertThat(partition.replicaNodeIds()).doesNotContain(drainedId));
+  }
+
+  @Test
+  void rebalanceAvoidsAFullBroker() {
+    Scenario larger = Scenario.startCluster(3, 6, 3);
+    SimulatedNode emptied = larger.cluster.brokers.get(0);
+    larger.performOperation(
+        new AdminOperation.DrainBroker(emptied.getNodeId(), /* draining= */ true));
+    larger.runFor(Duration.ofSeconds(30));
+    larger.performOperation(
+        new AdminOperation.DrainBroker(emptied.getNodeId(), /* draining= */ false));
+    fillDisks(List.of(emptied));
+    larger.runFor(Duration.ofSeconds(5));
+
+    larger.performOperation(new AdminOperation.Rebalance(/* enabled= */ true));
+    larger.runFor(Duration.ofMinutes(1));
+
+    assertThat(larger.cluster.getMetadata().isRebalancing()).isFalse();
   }
 
   private static Errors sendBatch(BlockingKafkaClient client, InitProducerIdResponseData epoch) {

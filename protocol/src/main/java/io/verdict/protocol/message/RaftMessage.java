@@ -197,4 +197,13 @@ public sealed interface RaftMessage extends Message.NodeOnly {
   /** Asks a replica to keep its log for now, because the sender may resume a download from it. */
   @Tag(21)
   record RetainLog(int groupId) implements RaftMessage {}
+
+  /** Asks a partition's leader for its log start offset, from wire version 3 on. */
+  @Tag(22)
+  record FetchStartOffset(int groupId, long term) implements RaftMessage, GroupMessage {}
+
+  /** Answers {@link FetchStartOffset}. */
+  @Tag(23)
+  record FetchedStartOffset(int groupId, long term, long startOffset)
+      implements RaftMessage, GroupMessage {}
 }

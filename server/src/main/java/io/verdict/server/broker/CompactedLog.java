@@ -137,8 +137,10 @@ final class CompactedLog {
     return previousEndOffset == null ? startOffset : previousEndOffset;
   }
 
-  boolean hasChunkThrough(long index) {
-    return getChunks().stream().anyMatch(chunk -> chunk.index() <= index);
+  /** Returns whether an entry up to {@code index} serves an offset from {@code minOffset} on. */
+  boolean hasChunkThrough(long index, long minOffset) {
+    return chunksByEndOffset.tailMap(minOffset, /* inclusive= */ false).values().stream()
+        .anyMatch(chunk -> chunk.index() <= index);
   }
 
   /**

@@ -110,6 +110,7 @@ public final class Partition {
         }
       }
     }
+    log.applyDeletion(new ControlEntry.DeleteRecords(retention.getLeaderStartOffset(), 0), 0);
     TopicConfig config = context.findTopicConfig(getGroupId());
     if (!log.hasChunks() && (isInternal || config == null || !config.isCompacted())) {
       return -1; // Retention deletes segments without an entry.
@@ -495,6 +496,11 @@ public final class Partition {
     @Override
     public long findMissingOffset() {
       return Partition.this.findMissingOffset();
+    }
+
+    @Override
+    public long getStartOffset() {
+      return retention.getDeletedEndOffset();
     }
 
     @Override

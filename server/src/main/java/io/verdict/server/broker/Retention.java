@@ -30,7 +30,9 @@ final class Retention {
   private @Nullable TopicConfig peerQueryConfig;
 
   private long nextPeerQueryMillis = Long.MIN_VALUE;
-  private long nextLeaderQueryMillis = Long.MIN_VALUE;
+
+  /** The start offset that a leader last reported, while this replica's disk was full. */
+  private long leaderStartOffset;
 
   Retention(
       BrokerContext context, Partition partition, Replica replica, SegmentHeads segmentHeads) {
@@ -45,6 +47,16 @@ final class Retention {
     return firstWriteOffset > compactedLog.getEndOffset()
         ? firstWriteOffset
         : compactedLog.getStartOffset();
+  }
+
+  /** Returns the log start offset, unless that skips chunks before a range that a recovery lost. */
+  long getDeletedEndOffset() {
+    CompactedLog compactedLog = partition.getState().compactedLog;
+    return compactedLog.hasChunks() ? compactedLog.getStartOffset() : getLogStartOffset();
+  }
+
+  long getLeaderStartOffset() {
+    return leaderStartOffset;
   }
 
   long getFirstWriteOffset() {
@@ -73,20 +85,22 @@ final class Retention {
         head -> {
           PartitionState state = partition.getState();
           state.abortedBatches.advanceStartOffset(head.firstUnmarkedOffset());
-          if (isRollDue && head.baseOffset() < state.getNextOffset()) {
+          boolean hasWrites = head.baseOffset() < state.getNextOffset();
+          boolean hasChunks = head.appendedChunkBytes() < state.compactedLog.getAppendedBytes();
+          if ((isRollDue && hasWrites)
+              || (mustFreeLastSegment(config) && (hasWrites || hasChunks))) {
             replica.getLogReader().rollSegment();
           }
         });
 
-    deleteSegments(segments, 1, 0);
+    deleteSegments(segments, 1, 0, /* startOffset= */ 0);
+    if (replica.isDiskFull()) {
+      replica.requestLeaderStartOffset(this::followLeaderDeletion);
+    }
     CompactedLog compactedLog = partition.getState().compactedLog;
     if (config.isCompacted() || compactedLog.hasChunks()) {
       // A segment's size and age do not describe the chunks in it, so the leader expires records.
       return;
-    }
-    if (replica.isDiskFull() && segments.size() > 1 && nowMillis >= nextLeaderQueryMillis) {
-      nextLeaderQueryMillis = nowMillis + MIN_PEER_QUERY_INTERVAL_MILLIS;
-      replica.requestLeaderBaseIndex(this::followLeaderDeletion);
     }
     long[] sizes = segments.stream().mapToLong(Segment::entryBytes).toArray();
     long appendedChunkBytes = compactedLog.getAppendedBytes();
@@ -109,29 +123,20 @@ final class Retention {
         });
   }
 
-  /**
-   * A full follower refuses every entry, also one that would free its space. So it deletes what its
-   * leader has deleted, which leaves it as if it had started from the leader's snapshot. Not so for
-   * a compacted partition, whose leader may have copied live records to the refused entries.
-   */
-  private void followLeaderDeletion(long baseIndex) {
-    if (partition.isDeleted()) {
-      return;
+  /** A full follower refuses every entry, also the deletion that would free its space. */
+  private void followLeaderDeletion(long startOffset) {
+    if (!partition.isDeleted()) {
+      leaderStartOffset = startOffset;
+      deleteSegments(List.copyOf(replica.getLogReader().getSegments()), 1, 0, startOffset);
     }
-    replica.getLogReader().getSegments().stream()
-        .skip(1)
-        .filter(segment -> segment.baseIndex() <= baseIndex)
-        .reduce((earlier, later) -> later)
-        .ifPresent(
-            firstRetained ->
-                readHead(
-                    firstRetained,
-                    head -> {
-                      if (head.baseOffset() <= partition.getState().getFirstUnmarkedOffset()) {
-                        advanceFirstWriteOffset(head.baseOffset());
-                        replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
-                      }
-                    }));
+  }
+
+  /** On a full disk, no write ends a segment whose records are all deleted or in excess. */
+  private boolean mustFreeLastSegment(TopicConfig config) {
+    return replica.isDiskFull()
+        && (config.reachesRetentionSize(0)
+            || Math.max(getLogStartOffset(), leaderStartOffset)
+                >= partition.getState().getNextOffset());
   }
 
   /** {@code sizes} has the bytes of each segment that count toward the retention size. */
@@ -160,7 +165,7 @@ final class Retention {
           config,
           isConfirmed -> {
             if (isConfirmed) {
-              deleteSegments(segments, 1, lastIndex);
+              deleteSegments(segments, 1, lastIndex, /* startOffset= */ 0);
             }
           });
     }
@@ -185,8 +190,14 @@ final class Retention {
                     + Math.max(
                         MIN_PEER_QUERY_INTERVAL_MILLIS,
                         config.retentionMillis() / PEER_QUERIES_PER_RETENTION_TIME);
-            peerQueryConfig = config;
-            replica.requestPeerBaseIndexes(index -> peerBaseIndex = Math.max(peerBaseIndex, index));
+            if (replica.isLeader()) {
+              peerQueryConfig = config;
+              replica.requestPeerBaseIndexes(
+                  index -> peerBaseIndex = Math.max(peerBaseIndex, index));
+            } else {
+              // Compaction advances a base index too, and a follower may lack the chunks.
+              replica.requestLeaderStartOffset(this::followLeaderDeletion);
+            }
           }
         });
   }
@@ -207,11 +218,13 @@ final class Retention {
 
   /**
    * Deletes the segments before {@code index}, then before each index up to {@code lastIndex}, and
-   * then those that the compacted log has replaced.
+   * then those whose records the compacted log has replaced, or are below {@code startOffset}.
    */
-  private void deleteSegments(List<Segment> segments, int index, int lastIndex) {
+  private void deleteSegments(List<Segment> segments, int index, int lastIndex, long startOffset) {
     if (index == segments.size()
-        || (index > lastIndex && partition.getState().compactedLog.getEndOffset() == 0)) {
+        || (index > lastIndex
+            && partition.getState().compactedLog.getEndOffset() == 0
+            && startOffset == 0)) {
       return;
     }
     Segment firstRetained = segments.get(index);
@@ -227,14 +240,15 @@ final class Retention {
               return;
             }
             CompactedLog compactedLog = partition.getState().compactedLog;
-            if ((index > lastIndex && head.baseOffset() > compactedLog.getEndOffset())
-                || compactedLog.hasChunkThrough(firstRetained.baseIndex())) {
+            if ((index > lastIndex
+                    && head.baseOffset() > Math.max(compactedLog.getEndOffset(), startOffset))
+                || compactedLog.hasChunkThrough(firstRetained.baseIndex(), startOffset)) {
               return;
             }
             advanceFirstWriteOffset(head.baseOffset());
             replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
           }
-          deleteSegments(segments, index + 1, lastIndex);
+          deleteSegments(segments, index + 1, lastIndex, startOffset);
         });
   }
 

@@ -135,6 +135,12 @@ final class BrokerLiveness {
     return session != null && loop.getActiveNanos() < session.diskStallEndNanos;
   }
 
+  /** Returns whether the broker reports a full disk, or an fsync beyond its timeout. */
+  boolean isDiskImpaired(int nodeId) {
+    BrokerSession session = getUpSession(nodeId);
+    return session != null && session.heartbeat.diskImpaired();
+  }
+
   int countUpBrokers() {
     return listUpSessions().size();
   }

@@ -117,7 +117,7 @@ final class MetadataLeader {
     leaderSelector =
         new LeaderSelector(loop, image, liveness, partitionStates, traffic, config, timing);
     trafficBalancer = new TrafficBalancer(loop, image, liveness, traffic, config);
-    reassignmentPlanner = new ReassignmentPlanner(image, partitionStates, config);
+    reassignmentPlanner = new ReassignmentPlanner(image, liveness, partitionStates, config);
     adopter = new ReplicaAdopter(loop, image, liveness, partitionStates);
     conflicts = new AdminConflicts(state.getLastRequestVersion());
     adminValidator = new AdminValidator(image, loop.getRandom());

@@ -24,11 +24,17 @@ final class ReassignmentPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(ReassignmentPlanner.class);
 
   private final ClusterMetadata metadata;
+  private final BrokerLiveness liveness;
   private final PartitionStates states;
   private final int maxConcurrentCount;
 
-  ReassignmentPlanner(ClusterMetadata metadata, PartitionStates states, ControllerConfig config) {
+  ReassignmentPlanner(
+      ClusterMetadata metadata,
+      BrokerLiveness liveness,
+      PartitionStates states,
+      ControllerConfig config) {
     this.metadata = metadata;
+    this.liveness = liveness;
     this.states = states;
     maxConcurrentCount = config.maxConcurrentReassignments();
   }
@@ -95,7 +101,7 @@ final class ReassignmentPlanner {
   }
 
   private List<Change> planDrain(int availableCount) {
-    ReplicaLayout layout = new ReplicaLayout(metadata);
+    ReplicaLayout layout = new ReplicaLayout(metadata, liveness::isDiskImpaired);
     PartitionChanges changes = new PartitionChanges();
     int startedCount = 0;
     for (PartitionMetadata partition : metadata.getPartitions()) {
@@ -114,7 +120,7 @@ final class ReassignmentPlanner {
   }
 
   private List<Change> planRebalance() {
-    ReplicaLayout layout = new ReplicaLayout(metadata);
+    ReplicaLayout layout = new ReplicaLayout(metadata, liveness::isDiskImpaired);
     List<ReplicaLayout.Move> moves = layout.planRackMoves(maxConcurrentCount);
     if (moves.isEmpty()) {
       moves = layout.planBalancingMoves(maxConcurrentCount);

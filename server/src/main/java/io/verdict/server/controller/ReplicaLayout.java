@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,15 @@ final class ReplicaLayout {
   /** By broker and peer, the number of partitions that they share. */
   private final Map<Integer, Int2IntCounterMap> sharedCounts = new HashMap<>();
 
-  ReplicaLayout(ClusterMetadata metadata) {
+  /** {@code isDiskImpaired} accepts the ids of the brokers that could not copy a replica now. */
+  ReplicaLayout(ClusterMetadata metadata, IntPredicate isDiskImpaired) {
     this.metadata = metadata;
     racks = new RackSpread(metadata);
-    destinations = metadata.getBrokers().stream().filter(BrokerMetadata::acceptsReplicas).toList();
+    destinations =
+        metadata.getBrokers().stream()
+            .filter(BrokerMetadata::acceptsReplicas)
+            .filter(broker -> !isDiskImpaired.test(broker.nodeId()))
+            .toList();
     metadata.getPartitions().forEach(partition -> addReplicas(partition.targetNodeIds(), 1));
   }
 

@@ -2,10 +2,13 @@ package io.verdict.server.raft;
 
 import io.verdict.protocol.message.RaftMessage.FetchEntries;
 import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
+import io.verdict.protocol.message.RaftMessage.FetchStartOffset;
 import io.verdict.protocol.message.RaftMessage.FetchedEntries;
+import io.verdict.protocol.message.RaftMessage.FetchedStartOffset;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ final class LogTransfers {
   private @Nullable LogExporter exporter;
   private @Nullable LogRepair repair;
   private @Nullable BaseIndexRequest baseIndexRequest;
+  private @Nullable LongConsumer startOffsetCallback;
 
   private record BaseIndexRequest(long id, LongConsumer callback) {}
 
@@ -38,6 +42,14 @@ final class LogTransfers {
       handleChunk(chunk);
     } else if (message instanceof FetchedEntries response && repair != null) {
       repair.handleEntries(senderId, response);
+    } else if (message instanceof FetchStartOffset && replica.isLeader()) {
+      // Only a serving leader has applied all chunks, and so has a valid start offset.
+      long startOffset = replica.getReplicaLog().getStateMachine().getStartOffset();
+      connection.send(new FetchedStartOffset(replica.getGroupId(), replica.getTerm(), startOffset));
+    } else if (message instanceof FetchedStartOffset response
+        && response.term() == replica.getTerm()
+        && startOffsetCallback != null) {
+      startOffsetCallback.accept(response.startOffset());
     }
   }
 
@@ -100,6 +112,14 @@ final class LogTransfers {
     }
     repair.addRange(firstIndex, lastIndex);
     host.schedulePoll(replica);
+  }
+
+  void requestStartOffset(int leaderId, LongConsumer callback) {
+    Connection connection = host.getOpenConnection(leaderId, replica.getGroupId());
+    if (connection != null && connection.supportsVersion(Versions.V3)) {
+      startOffsetCallback = callback;
+      connection.send(new FetchStartOffset(replica.getGroupId(), replica.getTerm()));
+    }
   }
 
   void requestBaseIndexes(Iterable<Integer> nodeIds, LongConsumer callback) {

@@ -555,9 +555,9 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   }
 
   @Override
-  public void requestLeaderBaseIndex(LongConsumer callback) {
+  public void requestLeaderStartOffset(LongConsumer callback) {
     if (role instanceof Follower follower) {
-      transfers.requestBaseIndexes(List.of(follower.getLeaderId()), callback);
+      transfers.requestStartOffset(follower.getLeaderId(), callback);
     }
   }
 

@@ -103,8 +103,8 @@ public interface Replica {
    */
   void requestPeerBaseIndexes(LongConsumer callback);
 
-  /** As {@link #requestPeerBaseIndexes}, but only a follower asks, and only its leader. */
-  void requestLeaderBaseIndex(LongConsumer callback);
+  /** Asks a follower's leader for {@link StateMachine#getStartOffset}. It may not answer. */
+  void requestLeaderStartOffset(LongConsumer callback);
 
   /** Reads the state machine's part of the snapshot at the head of a segment. */
   void readSegmentState(long baseIndex, Consumer<byte @Nullable []> callback);

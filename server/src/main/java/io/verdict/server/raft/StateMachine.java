@@ -62,6 +62,11 @@ public interface StateMachine {
     return -1;
   }
 
+  /** Returns the offset below which all records are deleted, and not merely compacted. */
+  default long getStartOffset() {
+    return 0;
+  }
+
   /** Returns the offset of the next record, for logs that consumers read by offset. */
   default long getNextOffset() {
     return 0;

@@ -27,8 +27,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction and the deletion of records, with transactions and failures. */
 class CompactionTest {
@@ -265,9 +265,85 @@ class CompactionTest {
   }
 
   @Test
-  @ExpectedToFail("full-follower-misses-deletion: it cannot tell a deletion from a compaction")
   void fullFollowerDeletesWhatItsLeaderHasDeletedFromACompactedTopic() {
     assertFullFollowerDeletes("compact,delete");
+  }
+
+  @Test
+  void fullFollowerKeepsCompactedRecordsAfterCompactionIsDisabled() {
+    fullFollowerKeepsRecordsThatItsLeaderHasCompacted();
+
+    topic.configureTopic("cleanup.policy", "delete");
+    cluster.runForMillis(90_000);
+
+    assertThat(topic.getLogBytes(2)).isGreaterThan(200_000);
+  }
+
+  @Test
+  void fullFollowerDeletesOnlyTheChunksBelowItsLeadersStartOffset() {
+    String value = "x".repeat(200_000);
+    cluster.restartWithProductionStorage();
+    topic.appendRecords("a=" + value);
+    topic.appendRecords("b=" + value);
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    topic.appendRecords("c=1");
+    topic.runCompaction();
+    topic.appendRecords("d=1");
+    cluster.nodes.get(2).disk.limitUsableBytes(64 << 20);
+    topic.runCompaction();
+
+    topic.deleteRecords(1);
+    topic.runCompaction();
+    assertThat(topic.getLogBytes(2)).isGreaterThan(400_000);
+    topic.deleteRecords(3);
+    topic.runCompaction();
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+    assertThat(cluster.nodes.get(2).findPartition().findMissingOffset()).isEqualTo(-1);
+
+    cluster.restartNode(2);
+    cluster.nodes.get(2).disk.clearFaults();
+    cluster.runForMillis(5_000);
+    cluster.changeLeader(2);
+    topic.configureTopic("min.compaction.lag.ms", "0");
+    topic.runCompaction();
+    assertThat(topic.readRecords()).containsExactly(Map.entry(3L, "d=1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete, 0", "delete, 2", "compact, 0", "compact, 2"})
+  void fullReplicaFreesAnActiveSegmentWhoseRecordsAreDeleted(String policy, int firstFullNodeId) {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("cleanup.policy", policy);
+    topic.configureTopic("segment.ms", policy.equals("compact") ? "1" : "3600000");
+    topic.appendRecords("a=" + "x".repeat(200_000));
+    topic.runCompaction();
+    cluster.nodes.subList(firstFullNodeId, 3).forEach(node -> node.disk.limitUsableBytes(64 << 20));
+    topic.runCompaction();
+
+    topic.deleteRecords(1);
+    topic.runCompaction();
+
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "compact,delete"})
+  void zeroRetentionSizeFreesTheActiveSegmentOfFullDisks(String policy) {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("cleanup.policy", policy);
+    topic.configureTopic("segment.ms", "3600000");
+    topic.appendRecords("a=" + "x".repeat(200_000));
+    cluster.nodes.forEach(node -> node.disk.limitUsableBytes(64 << 20));
+    topic.configureTopic("retention.bytes", "1");
+    topic.runCompaction();
+    assertThat(topic.readRecords()).hasSize(1);
+
+    topic.configureTopic("retention.bytes", "0");
+    topic.runCompaction();
+
+    assertThat(topic.getLogBytes(0)).isLessThan(200_000);
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
   }
 
   private void assertFullFollowerDeletes(String policy) {

@@ -164,7 +164,7 @@ class PlacementTest {
     int moveCount = 0;
     List<ReplicaLayout.Move> moves;
     do {
-      ReplicaLayout layout = new ReplicaLayout(image);
+      ReplicaLayout layout = new ReplicaLayout(image, nodeId -> false);
       moves = layout.planBalancingMoves(4);
       moveCount += moves.size();
       moves = moves.isEmpty() ? layout.planPreferredLeaderSwaps() : moves;
@@ -193,11 +193,13 @@ class PlacementTest {
     addBrokers(6, 3);
     performOperation(new DrainBroker(2, true));
     setAlive(false, 5);
-    assertThat(new ReplicaLayout(image).replaceDrainingBrokers(new int[] {0, 1, 2}))
+    assertThat(
+            new ReplicaLayout(image, nodeId -> false).replaceDrainingBrokers(new int[] {0, 1, 2}))
         .containsExactly(0, 1, 2);
 
     performOperation(new DrainBroker(5, true));
-    assertThat(new ReplicaLayout(image).replaceDrainingBrokers(new int[] {0, 1, 2}))
+    assertThat(
+            new ReplicaLayout(image, nodeId -> false).replaceDrainingBrokers(new int[] {0, 1, 2}))
         .doesNotContain(2, 5);
   }
 
@@ -209,7 +211,7 @@ class PlacementTest {
     assertThat(image.getPartitions()).allMatch(new RackSpread(image)::usesTooFewRacks);
     setAlive(true, 1, 2, 4, 5, 7, 8);
 
-    completeMoves(new ReplicaLayout(image).planRackMoves(6));
+    completeMoves(new ReplicaLayout(image, nodeId -> false).planRackMoves(6));
 
     assertRacksAreDistinct(3);
   }
@@ -235,7 +237,7 @@ class PlacementTest {
     addBrokers(60, 3);
     createTopics(2_000);
     performOperation(new DrainBroker(7, true));
-    ReplicaLayout layout = new ReplicaLayout(image);
+    ReplicaLayout layout = new ReplicaLayout(image, nodeId -> false);
     completeMoves(
         image.getPartitions().stream()
             .map(
