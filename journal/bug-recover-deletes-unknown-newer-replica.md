@@ -7,5 +7,6 @@
 - **Second fix:** once `recover` has continued from the outdated replica, the two logs have diverged under one group id. A broker therefore moves an unplaced replica to `suspect-group-*` if its epoch shows that it missed a recovery or a restore (`LogArchive`).
   Rejected: keeping it in place, where a later reassignment would mix the logs; and serving it as `__recovered-N`, since storage cannot move a log to another id.
 - **Cost:** the second run, if that broker is gone. Two unreleased messages carry the generations. The directory occupies its space until the operator deletes it, and is not readable by consumers.
+- **Open:** a reviewer noted that the changed test no longer asks for readable records. `servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued` does, and is expected to fail. Serving the archive needs a copy of its segments under a new group id, which was not built.
 - **Test:** `MetadataRecoveryTest`: `keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor`, `secondRunContinuesFromTheOutdatedSurvivor`, and `keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued`, which now counts the records on disk instead of expecting an open replica.
   `NodeStorageTest.powerLossDuringArchivalLeavesTheLogOrItsArchive`.

@@ -9,6 +9,7 @@
 - **Cost:** a restore by this release ends the option of a rolling downgrade to 0.1.
 - **Conflict of promises:** release 0.2 promised both that downgrade, and `OUTCOME_LOST` after a restore at version 1. Release 0.1 has no such answer, and would resolve a lost
   commit as `ABORTED`. That an answer never becomes its opposite is the stronger promise.
-- **Still open:** in one run of the tester's script on a busy machine, `health` passed directly after the restore and still reported version 1. Release 0.1 was then refused, and no node halted.
-  The cause was not isolated, so no test shows it.
-- **Test:** `LossVersionTest.restoreEndsVersion1AndItsLossNeedsNoAcknowledgementAfterAnUpgrade`.
+- **Second fix:** on a busy machine, `health` once passed directly after the restore and still reported version 1. The shards declared the loss without waiting for unconnected nodes, whereas the metadata leader
+  waited for its own connection to each, and then for its next scan. A restored leader now raises the version before it registers any broker, unless a connected node runs 0.1.
+  A survey reads the metadata before it asks the shards, so `health` also reports no version 1 beside a declared loss.
+- **Test:** `LossVersionTest.restoreEndsVersion1AndItsLossNeedsNoAcknowledgementAfterAnUpgrade`, `restoreEndsVersion1BeforeEveryNodeHasConnected`, `healthReportsNoVersion1BesideADeclaredLoss`.

@@ -19,6 +19,7 @@ import io.verdict.protocol.transaction.KeyState;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.testkit.simulator.SimulatedProcess;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the public clients say about a key whose commit has expired. */
 class KeyHorizonTest {
@@ -92,6 +94,52 @@ class KeyHorizonTest {
       clients.assertError(clients.admin.resolveOutcomeAsync(undatedHandle), ErrorCode.EXPIRED);
       scenario.runFor(Duration.ofMinutes(4));
     }
+  }
+
+  @Test
+  void keyClosedAtTheEndOfItsRetentionStaysClosed() {
+    Instant keyTime = clients.getNow().minus(RETENTION).plusSeconds(2);
+
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+      assertThat(clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime)).state())
+          .isEqualTo(KeyState.CLOSED);
+      scenario.runFor(Duration.ofMinutes(3));
+      assertThat(clients.commitKey(producer, "late", keyTime)).isInstanceOf(Aborted.class);
+      clients.assertWithheld(producer, "late", creationTime, ErrorCode.EXPIRED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("outage-ages-keys: log time stops during an outage, and a key's age does not")
+  void keyClosedAtTheEndOfItsRetentionStaysClosedAfterAnOutage() {
+    Instant keyTime = clients.getNow().minus(RETENTION).plusSeconds(2);
+    clients.waitFor(clients.admin.resolveKeyAsync("late", keyTime));
+
+    stopNodesFor(Duration.ofMinutes(1));
+
+    assertThat(clients.commitKey(clients.openProducer(null), "late", keyTime))
+        .isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  @ExpectedToFail("outage-ages-keys: log time stops during an outage, and a key's age does not")
+  void keyCreatedAfterARestoreCommitsAfterAnOutage() throws IOException {
+    startCluster(Duration.ofDays(1), Duration.ofHours(1));
+    ClusterCopy.createBackup(scenario, clients.getNow()).replaceDisks(scenario.cluster.nodes);
+    stopNodesFor(Duration.ZERO);
+    Instant keyTime = clients.getNow();
+
+    stopNodesFor(Duration.ofMinutes(1));
+
+    assertThat(clients.commitKey(clients.openProducer(null), "new", keyTime))
+        .isInstanceOf(Committed.class);
+  }
+
+  private void stopNodesFor(Duration duration) {
+    scenario.cluster.nodes.forEach(SimulatedNode::killProcess);
+    scenario.runFor(duration);
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(20));
   }
 
   @Test

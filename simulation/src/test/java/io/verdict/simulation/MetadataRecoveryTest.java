@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} where the survivors are older than the brokers' disks. */
 class MetadataRecoveryTest {
@@ -109,9 +110,26 @@ class MetadataRecoveryTest {
         .extracting(AffectedPartition::groupId)
         .containsExactly(lostGroupId);
 
-    assertThat(getLeader(createTopic("charges", 3)).getLogEndOffset()).isZero();
+    Partition charges = getLeader(createTopic("charges", 3));
+    assertThat(charges.getLogEndOffset()).isEqualTo(charges.getReader().skipGap(0));
     assertThat(getGroupId("__recovered-1")).isEqualTo(lostGroupId);
     assertThat(getLeader(lostGroupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void recreatedTopicReusesNoOffsetOfTheLostTopic() throws IOException {
+    getSurvivor().killProcess();
+    long lostEndOffset = getLeaderEndOffset(createTopicWithRecords("refunds", 3));
+    loseControllerMajority();
+    recoverCluster();
+    waitForCheckpoint();
+    restartNodes(scenario.cluster.controllers);
+
+    assertThat(getLeaderEndOffset(createTopic("refunds", 3))).isGreaterThan(lostEndOffset);
+  }
+
+  private long getLeaderEndOffset(int groupId) {
+    return getLeader(groupId).getLogEndOffset();
   }
 
   @Test
@@ -526,16 +544,8 @@ class MetadataRecoveryTest {
   @Test
   void keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
     int groupId = createTopicWithRecords("moved", 3);
-    SimulatedNode broker = movePastOutdatedReplica(groupId);
-    loseControllerMajority();
-    broker.killProcess();
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(5));
-    acceptDivergence(broker);
-    createProcedure().recoverCluster();
-    scenario.runFor(Duration.ofSeconds(5));
+    SimulatedNode broker = returnUnknownBrokerAfterSecondRun(groupId);
 
-    restartNodes(List.of(broker));
     waitFor(
         openAdmin()
             .performOperationAsync(
@@ -549,6 +559,33 @@ class MetadataRecoveryTest {
     assertThat(countArchivedRecords(broker, groupId))
         .as("the only complete replica")
         .isEqualTo(2 * RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "recover-deletes-unknown-newer-replica: storage cannot give a log another group id")
+  void servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued() throws IOException {
+    returnUnknownBrokerAfterSecondRun(createTopicWithRecords("moved", 3));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    OutcomeClients clients = new OutcomeClients(scenario);
+    assertThat(getMetadata().getPartitions())
+        .extracting(partition -> clients.countRecords(partition.groupId()))
+        .contains(2 * RECORD_COUNT);
+  }
+
+  private SimulatedNode returnUnknownBrokerAfterSecondRun(int groupId) throws IOException {
+    SimulatedNode broker = movePastOutdatedReplica(groupId);
+    loseControllerMajority();
+    broker.killProcess();
+    createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(5));
+    acceptDivergence(broker);
+    createProcedure().recoverCluster();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    restartNodes(List.of(broker));
+    return broker;
   }
 
   @Test

@@ -178,6 +178,41 @@ class NodeIdentityTest {
         });
   }
 
+  /** Only node1 keeps running, and it has met only the directory's predecessor. */
+  @Test
+  void directoryThatJoinedDuringALinkFailureKeepsItsVotes() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    List<SimulatedNode> controllers = scenario.cluster.controllers;
+    SimulatedNode joined = controllers.get(2);
+    scenario.runFor(Duration.ofSeconds(2));
+    scenario.disableRouting();
+    scenario.network.partitionHosts(List.of("node1"), List.of("node2"));
+    joined.eraseDisk();
+    joined.startProcess();
+    for (int count = 0; count < 10; count++) {
+      controllers
+          .get(1)
+          .getLoops()
+          .forEach(loop -> loop.context().loop().execute(loop.raft()::deposeLeaders));
+      scenario.runFor(Duration.ofSeconds(3));
+    }
+    long directoryId = joined.getDirectoryId();
+
+    controllers.get(0).losePower();
+    joined.losePower();
+    scenario.cluster.brokers.forEach(SimulatedNode::losePower);
+    scenario.network.resetConnections("node1");
+    scenario.network.healLinks();
+    joined.startProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(joined.getDirectoryId()).isEqualTo(directoryId);
+    scenario.cluster.brokers.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(5));
+    scenario.commitTransaction(scenario.openProducer());
+    scenario.checkPromises();
+  }
+
   private static void restartWitnesses(Scenario scenario) {
     scenario.cluster.nodes.stream().skip(1).forEach(node -> restartNode(scenario, node));
   }

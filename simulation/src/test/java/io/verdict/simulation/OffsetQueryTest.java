@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.client.Transaction;
+import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +36,7 @@ class OffsetQueryTest {
 
   private final Scenario scenario = Scenario.startCluster(3, 3, 3);
   private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
-  private final int groupId =
-      scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
+  private int groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
 
   @Test
   void timestampSearchReachesTheLatestOffsetOfItsIsolationLevel() {
@@ -71,6 +71,17 @@ class OffsetQueryTest {
 
     assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
         .isZero();
+  }
+
+  @Test
+  void earliestOffsetFollowsAGapAtTheLogStart() {
+    scenario.performOperation(new RecreatePartitions(List.of(groupId)));
+    scenario.runFor(ofSeconds(2));
+    groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
+
+    assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
+        .isPositive()
+        .isEqualTo(findOffset(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED));
   }
 
   @Test

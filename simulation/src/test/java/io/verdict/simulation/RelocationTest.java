@@ -148,6 +148,24 @@ class RelocationTest {
     assertThat(connections).singleElement().isNotNull();
   }
 
+  /** Only the other replacement runs, which has never met the returning directory. */
+  @Test
+  void movedClusterRejectsADirectoryThatARecoveryRetired() {
+    cluster.nodes.forEach(node -> restartNode(node, otherPort, otherPort));
+    assertReplication();
+    SimulatedNode returning = cluster.controllers.get(0);
+    SimulatedNode.Backup retiredDisk = returning.createBackup();
+    cluster.controllers.subList(0, 2).forEach(SimulatedNode::eraseDisk);
+    new OutcomeClients(scenario).recoverGroups();
+
+    cluster.nodes.forEach(SimulatedNode::killProcess);
+    returning.restoreBackup(retiredDisk);
+    cluster.controllers.subList(0, 2).forEach(SimulatedNode::startProcess);
+    scenario.waitUntil(ofSeconds(10), returning::isServing);
+
+    assertThat(returning.disk.listFiles()).anyMatch(path -> path.matches("suspect-\\w+/wal/.+"));
+  }
+
   private void listenAsOriginal(SimulatedNode node) throws IOException {
     SimulatedProcess process = scenario.context.simulator.startProcess(node.getHost(), 1);
     process.setLocalIdentity(node.getProcess().getIdentity());

@@ -57,10 +57,13 @@ public sealed interface LossMessage extends Message {
 
   /**
    * Precedes the answer to a starting node. A broker's registration with one of these runs is from
-   * before a restore, so the original cluster may still run at its address.
+   * before a restore or a move, so the original cluster may still run at its address.
+   *
+   * @param isClusterRestored false if the cluster has only moved
    */
   @Tag(10)
-  record ExcludeRuns(List<Long> incarnationIds) implements LossMessage, NodeOnly {}
+  record ExcludeRuns(List<Long> incarnationIds, boolean isClusterRestored)
+      implements LossMessage, NodeOnly {}
 
   /** A serving node's last message to a node that a restore separates from it. */
   @Tag(11)
@@ -71,9 +74,11 @@ public sealed interface LossMessage extends Message {
    * another one with its node id.
    *
    * @param isFromCurrentRun if not, the sender read that from its disk, which may be an old copy
+   * @param knownDirectoryIds all directories that the sender has witnessed
    */
   @Tag(12)
-  record DirectoryReplaced(boolean isFromCurrentRun) implements LossMessage, NodeOnly {}
+  record DirectoryReplaced(boolean isFromCurrentRun, List<Long> knownDirectoryIds)
+      implements LossMessage, NodeOnly {}
 
   /** A declared loss of one shard. */
   record ShardLoss(long lossId, LostInterval interval, boolean needsAcknowledgement) {}

@@ -213,8 +213,9 @@ final class AdminValidator {
   }
 
   /**
-   * If a restore or a recovery has skipped the epochs of {@code topic}, a new partition may replace
-   * a lost one. It then skips them too, which also gives it an offset gap.
+   * After a restore or a recovery, a new partition may replace a lost one. It then skips the lost
+   * epochs, which also gives it an offset gap. Only the epochs of {@code topic} show a loss that
+   * preceded cluster version 3.
    */
   private int selectFirstLeaderEpoch(TopicMetadata topic) {
     int minEpoch =
@@ -222,7 +223,9 @@ final class AdminValidator {
             .map(groupId -> Objects.requireNonNull(metadata.getPartition(groupId)).leaderEpoch())
             .min()
             .orElse(0);
-    return minEpoch >= PartitionMetadata.MIN_RECREATION_EPOCH ? minEpoch : 1;
+    return Math.max(
+        metadata.getFirstLeaderEpoch(),
+        minEpoch >= PartitionMetadata.MIN_RECREATION_EPOCH ? minEpoch : 1);
   }
 
   private List<Change> reassignPartition(ReassignPartition request) throws Rejection {

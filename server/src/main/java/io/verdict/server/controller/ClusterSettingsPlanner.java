@@ -19,9 +19,10 @@ import org.slf4j.LoggerFactory;
  * Raises the cluster version once every node supports it, and publishes the timing for clients.
  *
  * @param maxClusterVersion the operator's limit, which keeps a downgrade possible
+ * @param isRestored whether this controller was restored from a backup
  */
 record ClusterSettingsPlanner(
-    ClusterView cluster, ClusterMetadata metadata, int maxClusterVersion) {
+    ClusterView cluster, ClusterMetadata metadata, int maxClusterVersion, boolean isRestored) {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterSettingsPlanner.class);
 
   List<Change> planChanges() {
@@ -58,6 +59,10 @@ record ClusterSettingsPlanner(
     if (connection != null && connection.isOpen()) {
       return connection.getPeer().wireVersion();
     }
-    return metadata.getVersion() == 0 ? Versions.LATEST : Versions.V1;
+    if (metadata.getVersion() == 0) {
+      return Versions.LATEST;
+    }
+    // The shards do not wait for it either, and declare the restore with a record of version 2.
+    return isRestored ? Versions.V2 : Versions.V1;
   }
 }

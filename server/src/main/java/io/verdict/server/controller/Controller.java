@@ -277,7 +277,7 @@ public final class Controller {
               liveness,
               traffic,
               new ClusterSettingsPlanner(
-                  context.cluster(), state.getImage(), config.maxClusterVersion()),
+                  context.cluster(), state.getImage(), config.maxClusterVersion(), restore != null),
               restore,
               deletionBarrier,
               config,

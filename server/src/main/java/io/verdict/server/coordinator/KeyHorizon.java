@@ -36,6 +36,13 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
     return Math.min(getHorizonAgeMillis(), getLossAgeMillis(state.getTimeline().getLastLoss()));
   }
 
+  /** Returns the log time from which a key's creation certainly follows the key horizon. */
+  long getMinCreationMillis() {
+    return state
+        .getTimeline()
+        .subtractAge(state.getLogTimeMillis(), getSafeAgeMillis(state.getKeyHorizonMillis()));
+  }
+
   /** Returns the age of a key now, allowing for the delay of its request. */
   long getCurrentAgeMillis(KeyAge age) {
     long delayMillis = state.getAgeMillis(age.logTimeMillis());
@@ -80,8 +87,13 @@ record KeyHorizon(ShardState state, CoordinatorConfig config) {
 
   /** Returns whether a key of {@code ageMillis} was closed before any commit of it could expire. */
   private boolean wasClosedInTime(@Nullable KeyRecord record, long ageMillis) {
-    return record instanceof KeyRecord.Closure closed
-        && ageMillis <= getSafeAgeMillis(closed.keyHorizonMillis());
+    if (!(record instanceof KeyRecord.Closure closed)) {
+      return false;
+    }
+    // The drift margin grows, but must not revoke a creation time that the closure has checked.
+    return ageMillis <= getSafeAgeMillis(closed.keyHorizonMillis())
+        || (closed.minCreationMillis() != Long.MAX_VALUE
+            && ageMillis <= state.getAgeMillis(closed.minCreationMillis()));
   }
 
   /**

@@ -199,7 +199,7 @@ final class KeyManager {
     } else if (!request.resolve()) {
       connection.send(createStatus(request.requestId(), record));
     } else if (record == null) {
-      StateRecord.KeyClosure closure = createClosure(key);
+      StateRecord.KeyClosure closure = createClosure(request);
       appendKeyRecord(
           key,
           closure,
@@ -219,11 +219,15 @@ final class KeyManager {
     }
   }
 
-  private StateRecord.KeyClosure createClosure(String key) {
+  private StateRecord.KeyClosure createClosure(KeyRequest request) {
+    String key = request.key();
+    long minCreationMillis =
+        request.hasCreationTime() ? horizon.getMinCreationMillis() : Long.MAX_VALUE;
     long handleHorizonMillis = state.getHandleHorizonMillis();
     long keyHorizonMillis = state.getKeyHorizonMillis();
     return keyHorizonMillis < handleHorizonMillis && metadata.getClusterVersion() >= Versions.V3
-        ? new StateRecord.CloseKeyWithHorizons(key, handleHorizonMillis, keyHorizonMillis)
+        ? new StateRecord.CloseKeyWithHorizons(
+            key, handleHorizonMillis, keyHorizonMillis, minCreationMillis)
         : new StateRecord.CloseKey(key, handleHorizonMillis);
   }
 

@@ -19,6 +19,14 @@ sealed interface KeyRecord {
 
     /** Returns a log time from which no commit had expired at the closure. */
     long keyHorizonMillis();
+
+    /**
+     * Returns the earliest creation log time that the key horizon admitted at the closure, or
+     * {@link Long#MAX_VALUE} if the closing request had no creation time.
+     */
+    default long minCreationMillis() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** A closure without its key horizon, which the handle horizon bounds. */
@@ -32,6 +40,7 @@ sealed interface KeyRecord {
 
   /** A closure of cluster version 3, with a key retention. */
   @Tag(3)
-  record ClosedWithHorizons(long handleHorizonMillis, long keyHorizonMillis, long logIndex)
+  record ClosedWithHorizons(
+      long handleHorizonMillis, long keyHorizonMillis, long minCreationMillis, long logIndex)
       implements Closure {}
 }

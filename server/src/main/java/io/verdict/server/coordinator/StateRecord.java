@@ -118,11 +118,13 @@ public sealed interface StateRecord {
 
   /** Replaces {@link CloseKey} in cluster version 3, if the two horizons differ. */
   @Tag(42)
-  record CloseKeyWithHorizons(String key, long handleHorizonMillis, long keyHorizonMillis)
+  record CloseKeyWithHorizons(
+      String key, long handleHorizonMillis, long keyHorizonMillis, long minCreationMillis)
       implements KeyClosure {
     @Override
     public KeyRecord createKeyRecord(long logIndex) {
-      return new KeyRecord.ClosedWithHorizons(handleHorizonMillis, keyHorizonMillis, logIndex);
+      return new KeyRecord.ClosedWithHorizons(
+          handleHorizonMillis, keyHorizonMillis, minCreationMillis, logIndex);
     }
   }
 

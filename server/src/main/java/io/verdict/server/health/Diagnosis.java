@@ -171,7 +171,10 @@ public final class Diagnosis {
   }
 
   private void checkVersion() {
-    if (cluster.hasQuorum() && cluster.clusterVersion() < Versions.V2) {
+    // The survey's metadata may predate a declared loss, which ends version 1.
+    if (cluster.hasQuorum()
+        && cluster.clusterVersion() < Versions.V2
+        && survey.loss().lossesByShard().isEmpty()) {
       problems.add(
           new Problem(
               Kind.OLD_CLUSTER_VERSION,

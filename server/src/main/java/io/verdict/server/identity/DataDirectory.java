@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class DataDirectory {
   private final Set<Long> backupIncarnationIds;
   private final Set<Long> excludedIncarnationIds = new ConcurrentSkipListSet<>();
   private final @Nullable RestoreMarker restoreMarker;
+  private final List<Long> earlierDirectoryIds;
+  private volatile boolean isClusterRestored;
   private volatile DirectoryIdentity identity;
   private volatile NodeStorage storage;
 
@@ -67,6 +70,9 @@ public final class DataDirectory {
             random, storedIdentity == null ? Set.of() : storedIdentity.endPositions().keySet());
     backupIncarnationIds = BackupRuns.readIncarnationIds(disk);
     backupIncarnationIds.forEach(this::excludeRun);
+    isClusterRestored = !backupIncarnationIds.isEmpty();
+    EarlierDirectories earlier = EarlierDirectories.FILE.readRecord(disk);
+    earlierDirectoryIds = earlier == null ? List.of() : earlier.directoryIds();
     identity =
         storedIdentity != null
             ? storedIdentity
@@ -110,6 +116,31 @@ public final class DataDirectory {
   /** As {@link #isBackupRun}, but also for the backups of the nodes that answered at this start. */
   public boolean isExcludedRun(long otherIncarnationId) {
     return excludedIncarnationIds.contains(otherIncarnationId);
+  }
+
+  /**
+   * Returns whether this node was restored, or one that answered at this start knew of a restore.
+   */
+  boolean isClusterRestored() {
+    return isClusterRestored;
+  }
+
+  void markClusterRestored() {
+    isClusterRestored = true;
+  }
+
+  boolean hasJoinedAfter(NodeIdentity node) {
+    return earlierDirectoryIds.contains(node.directoryId());
+  }
+
+  void storeEarlierDirectories(List<Long> directoryIds) throws IOException {
+    Set<Long> allIds = new TreeSet<>(directoryIds);
+    allIds.addAll(earlierDirectoryIds);
+    try {
+      EarlierDirectories.FILE.writeRecord(disk, new EarlierDirectories(List.copyOf(allIds)));
+    } catch (Disk.DiskFullException exception) {
+      LOG.warn("Cannot store the ids of earlier directories: {}", exception.getMessage());
+    }
   }
 
   List<Long> listExcludedRuns() {

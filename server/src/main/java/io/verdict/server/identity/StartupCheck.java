@@ -89,6 +89,9 @@ public final class StartupCheck {
    */
   private final Set<Integer> replacedControllerIds = new TreeSet<>();
 
+  /** The directories that have answered, or that an answer named. */
+  private final Set<Long> knownDirectoryIds = new TreeSet<>();
+
   private boolean oldCopy;
   private boolean isReplaced;
   private boolean isWitnessed;
@@ -176,6 +179,18 @@ public final class StartupCheck {
     LOG.error("The data directory is an old copy: node {} has seen {}", witnessId, evidence);
     oldCopy = true;
     return true;
+  }
+
+  private void examineReplacement(NodeIdentity witness, DirectoryReplaced notice) {
+    knownDirectoryIds.addAll(notice.knownDirectoryIds());
+    if (directory.hasJoinedAfter(witness)) {
+      return; // It has missed this directory, and may know only the one that this one replaced.
+    }
+    isReplaced |= notice.isFromCurrentRun();
+    if (isController(witness.nodeId())
+        && (isFoundingDirectory() || witnesses.isReplaced(witness))) {
+      replacedControllerIds.add(witness.nodeId());
+    }
   }
 
   private void answerQuery(Connection connection, NodeIdentity sender) {
@@ -288,6 +303,9 @@ public final class StartupCheck {
         hasJoinedEarlier
             && !isWitnessed
             && (isReplaced || replacedControllerIds.size() > controllers.size() / 2);
+    boolean isNewMember = setAside || !isWitnessed;
+    knownDirectoryIds.addAll(witnesses.listDirectoryIds());
+    List<Long> earlierDirectoryIds = List.copyOf(knownDirectoryIds);
     worker.submit(
         () -> {
           if (setAside) {
@@ -297,6 +315,10 @@ public final class StartupCheck {
             // Its evidence would vouch for other copies of the same age.
             witnesses.clearEvidence();
             directory.renewDirectoryId();
+          }
+          // Only after a renewal: under its former id, an old copy would ignore these witnesses.
+          if (isNewMember) {
+            directory.storeEarlierDirectories(earlierDirectoryIds);
           }
           if (directory.getFounding() == null) {
             directory.joinCluster(finalFounding);
@@ -360,13 +382,13 @@ public final class StartupCheck {
         return;
       }
       if (node != null && message instanceof DirectoryReplaced replaced) {
-        isReplaced |= replaced.isFromCurrentRun();
-        if (isController(node.nodeId()) && (isFoundingDirectory() || witnesses.isReplaced(node))) {
-          replacedControllerIds.add(node.nodeId());
-        }
+        examineReplacement(node, replaced);
       }
       if (message instanceof ExcludeRuns runs) {
         runs.incarnationIds().forEach(directory::excludeRun);
+        if (runs.isClusterRestored()) {
+          directory.markClusterRestored();
+        }
       }
       if (complete || node == null || !(message instanceof StartupAnswer answer)) {
         return;
@@ -390,6 +412,7 @@ public final class StartupCheck {
         oldCopy = true;
       }
       answeredBy = node;
+      knownDirectoryIds.add(node.directoryId());
       isWitnessed |= answer.evidence() != null;
       reportedFounding = answer.founding();
       if (founding == null

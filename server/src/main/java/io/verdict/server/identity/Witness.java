@@ -118,11 +118,13 @@ public final class Witness implements PositionWitness {
     List<Long> excludedIds = new ArrayList<>(directory.listExcludedRuns());
     excludedIds.addAll(store.listFormerRuns());
     if (!excludedIds.isEmpty() && connection.supportsVersion(Versions.V3)) {
-      connection.send(new ExcludeRuns(excludedIds));
+      connection.send(new ExcludeRuns(excludedIds, directory.isClusterRestored()));
     }
     if (store.isReplaced(getNode(connection)) && connection.supportsVersion(Versions.V3)) {
       connection.send(
-          new DirectoryReplaced(store.hasReportedInCurrentRun(getNode(connection).nodeId())));
+          new DirectoryReplaced(
+              store.hasReportedInCurrentRun(getNode(connection).nodeId()),
+              store.listDirectoryIds()));
     }
     connection.send(
         new StartupAnswer(directory.getFounding(), store.getEvidence(getNode(connection))));
@@ -196,10 +198,9 @@ public final class Witness implements PositionWitness {
    * the abandoned history. So after a restore, only the run identifies a retired directory.
    */
   private void handleRetirements(RetireDirectories message) {
-    boolean isClusterRestored = !directory.listExcludedRuns().isEmpty();
     message
         .incarnationIdsByDirectoryId()
-        .forEach(isClusterRestored ? store::retireKnownRun : store::retireDirectory);
+        .forEach(directory.isClusterRestored() ? store::retireKnownRun : store::retireDirectory);
   }
 
   private void reportRetirements() {

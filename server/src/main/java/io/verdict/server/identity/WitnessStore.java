@@ -68,6 +68,10 @@ public final class WitnessStore {
     return witnessedNodeIds.contains(nodeId);
   }
 
+  synchronized List<Long> listDirectoryIds() {
+    return List.copyOf(evidenceByDirectoryId.keySet());
+  }
+
   synchronized void clearEvidence() {
     evidenceByDirectoryId.clear();
     dirty = true;

@@ -127,7 +127,9 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
     if (partition == null || error != Errors.NONE) {
       callback.accept(new Result(error));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-      callback.accept(createResult(partition, partition.getLogStartOffset()));
+      // A reader that advances by fixed offset ranges would never pass a gap at the log start.
+      long startOffset = partition.getReader().skipGap(partition.getLogStartOffset());
+      callback.accept(createResult(partition, startOffset));
     } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP && !isReadCommitted) {
       callback.accept(createResult(partition, partition.getLogEndOffset()));
     } else if (!partition.hasResolvedInheritedTransactions()) {
