@@ -7,4 +7,4 @@
 - **Other checks before duplicate detection:** routing, overload and producer checks are retriable or end the transaction, and a batch's format cannot change. A revoked ACL still refuses
   the retry, as in Kafka, since an answer would reveal the partition's contents.
 - **Cost:** none.
-- **Tests:** `IdempotentSequenceTest.retryOfAForgottenProducerIsExemptFromAChangedSetting` and `RegisteredTransactionTest.retryIsExemptFromAChangedSetting`.
+- **Tests:** `IdempotentSequenceTest.retryOfAForgottenProducerIsExemptFromAChangedSetting`, `CompactionTest.nativeRetryIsExemptFromALoweredSizeLimit` and `RegisteredTransactionTest.retryIsExemptFromAChangedSetting`.

@@ -26,5 +26,15 @@ and `Sender.completeBatch` has only these cases:
 - If the quorum is lost before the partition learns of the commit, the partition's state and the batch equal those of an open transaction. That one must be refused at once
   (`KafkaFailoverIT.refusesATransactionWithoutAQuorumAndRecovers`). Making both wait would give up that promise, and help only until `delivery.timeout.ms`.
 
+A second reading of that source rejected three more approaches:
+
+| Approach | Defect |
+|---|---|
+| Hold the EndTxn unanswered, since `Sender` transmits no batch while it is in flight | The client disconnects at `request.timeout.ms`, by default before the commit times out. If the answer does arrive first, the record joins the next transaction |
+| Answer every batch without a quorum with the fatal error | Each outage ends every producer with an open transaction, which can now abort and continue |
+| Log a commit request in all its partitions before the decision, so that they tell it from an open transaction | Every stock commit takes another replication round and needs all its partitions. The client's own failures remain |
+
+The cause is in the client: `KafkaProducer.doSend` appends the record before `maybeAddPartition` rejects it.
+
 Tests: in `RegisteredTransactionTest`, `batchAfterItsCommitIsNotAbortableAfterFencing`, `batchAfterItsCommitIsNotAbortableWithoutAQuorum` and `invalidBatchIsAbortableOnlyBeforeItsCommit`.
 Its `batchAfterACommitThatItsPartitionMissedIsNotAbortableWithoutAQuorum` and `RepeatedCommitIT.repeatedCommitSucceedsAfterARejectedSend` are expected to fail.

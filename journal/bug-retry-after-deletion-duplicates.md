@@ -18,3 +18,7 @@ Still open: the retry of an older deleted batch reports no offsets (`retryOfAnOl
 
 Keeping the offsets of each producer's last five batches was implemented, worked, and was reverted. An independent reviewer showed that it exhausted
 a 384 MiB heap with 1.4 million pairs of producer and partition, which fit before. A budget per broker would bound that, but again lose some offsets.
+
+The offsets cannot be derived either: two logs that interleave another producer's batch differently leave the same state after the deletion. Keeping them on disk would make
+retention read each segment and append an entry before it frees space, which a full follower refuses. Postponing deletions until no retry can arrive has no bound, since
+`delivery.timeout.ms` has none. The answer itself is true: the batch was written once, and the client reports that it has no offset.

@@ -346,6 +346,18 @@ class CompactionTest {
     assertThat(topic.getLogBytes(2)).isLessThan(200_000);
   }
 
+  @Test
+  void nativeRetryIsExemptFromALoweredSizeLimit() {
+    ScriptedProducer retryingProducer = new ScriptedProducer(cluster, 70, 0);
+    Write write = topic.beginTransaction(retryingProducer, "a=" + "x".repeat(2_000));
+    topic.configureTopic("max.message.bytes", "1024");
+
+    assertThat(retryingProducer.sendAndWait(write).error()).isEqualTo(ErrorCode.NONE);
+    assertThat(
+            retryingProducer.sendAndWait(retryingProducer.createWrite(1, 1, write.batch())).error())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
   private void assertFullFollowerDeletes(String policy) {
     cluster.restartWithProductionStorage();
     topic.configureTopic("cleanup.policy", policy);
