@@ -82,6 +82,10 @@ Each row is one run, without a history check. Other load on the machine varied g
 
 - Calls are admitted for the 1 to 2 s before a report, and for a write's round trip after each pause. If a shard loses most of its capacity at once, some of those end as `UNKNOWN`
   (`commitsEveryAdmittedCallAfterASuddenLossOfMostCapacity`, expected to fail). Older clients and commits without votes get no report. Evidence reads, producers' abort requests and stock producers' requests have no window.
-- Severely starved real controllers still cause late resolutions and `NO_QUORUM` refusals, presumably because they confirm no quorum for 2.4 s. That was not examined, and no deterministic test shows it.
+- **Tried, and not kept,** against that test's 507 `UNKNOWN` of 6,000 calls: a producer limit of 8 instead of 64 left 503, and a report after 0.5 s instead of 1 s left 368.
+  A report after 0.3 s, with a third of the target backlog, left 283, and refused 1,183 calls at half the capacity, where all commit today.
+- Severely starved controllers still cause late resolutions and `NO_QUORUM` refusals (`resolvesInTimeWithLessCapacityThanAnIdleClusterUses`, expected to fail). An idle simulated controller receives
+  about 400 messages per second, which saturate it at 2.5 ms each. After the load, a resolution took 1.3 s at 1.4 ms, 8.3 s at 2.5 ms and 20.6 s at 3 ms. At 5 ms it took over 29 s
+  without any load, so no admission control can bound it.
 - On the stand-in at 40,000/s and 27 cores, [three runs](cost-of-the-fixes.md#elections-with-too-little-cpu) had no failed checkout, `UNKNOWN` or refusal. Only one of three runs without the fix had any,
   so that is weak evidence. A cold start into that load was not repeated.

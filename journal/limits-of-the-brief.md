@@ -8,9 +8,9 @@ A review of release 0.2.0's manual found these caveats. The states are those of 
 |---|---|
 | A stock producer has no third answer or handle | Inherent: EndTxn has no field for one, and the client owns its timeouts. One [fatal librdkafka error](bug-librdkafka-unknown-outcome.md) is open |
 | A paused client or HTTP node answers late | Inherent: a process that does not run cannot return. The check now [excuses only the pause itself](changed-tests.md) |
-| `UNKNOWN` may lack a handle over HTTP and from `txn commit --key` | Open; the key resolves instead. A handle needs the cluster id, so there can be none if no node answers or the body was not read. Otherwise a fix needs a key handle without a log time, which would count as expired under a retention |
+| `UNKNOWN` may lack a handle over HTTP and from `txn commit --key` | [Fixed](bug-unknown-without-handle.md) once the key and the cluster id are known. Otherwise the key resolves instead |
 | `VerdictKafkaProducer` waits for `max.block.ms`; a Spring listener has no timeout | The first is Kafka's contract for that interface, and `max.block.ms=9000` meets the brief. The second is inherent: Spring redelivers after any exception |
-| Late answers and failed checkouts with controllers short of CPU | The collapse is [fixed in simulation](bug-election-collapse.md). Open: `UNKNOWN` outcomes, which need an admission limit below 64 calls per producer. [Three shorter repetitions](cost-of-the-fixes.md#elections-with-too-little-cpu) of the run had none |
+| Late answers and failed checkouts with controllers short of CPU | The collapse is [fixed in simulation](bug-election-collapse.md). Open: `UNKNOWN` outcomes, which lower admission limits did not remove. [Three shorter repetitions](cost-of-the-fixes.md#elections-with-too-little-cpu) of the run had none |
 
 ## A final answer within 10 s, which never changes
 

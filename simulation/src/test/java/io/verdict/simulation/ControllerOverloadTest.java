@@ -147,9 +147,39 @@ class ControllerOverloadTest {
     assertThat(resolutions).noneMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  @Test
+  void resolvesInTimeAfterASuddenLossOfMostCapacity() {
+    assertResolutionAfterElections(1_400);
+  }
+
+  @Test
+  @ExpectedToFail("election-collapse: heartbeats and probes alone exceed the capacity")
+  void resolvesInTimeWithLessCapacityThanAnIdleClusterUses() {
+    assertResolutionAfterElections(4_000);
+  }
+
+  private static void assertResolutionAfterElections(int messageCostMicros) {
+    Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
+    Resolver resolver = new Resolver(scenario.context, scenario.cluster, "resolver");
+    offerCheckoutsDuringElections(scenario, messageCostMicros, 20);
+
+    var resolution = resolver.admin.resolveKeyAsync("unused");
+    scenario.runFor(ofSeconds(10));
+
+    assertThat(resolution).isCompleted();
+  }
+
   private static void assertAnswersDuringElections(
       int messageCostMicros, int producerCount, String... expectedAnswers) {
     Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
+    assertAnswers(
+        scenario,
+        offerCheckoutsDuringElections(scenario, messageCostMicros, producerCount),
+        expectedAnswers);
+  }
+
+  private static List<CheckoutAttempt> offerCheckoutsDuringElections(
+      Scenario scenario, int messageCostMicros, int producerCount) {
     List<SimulatedProducer> producers =
         Stream.generate(scenario::openProducer).limit(producerCount).toList();
     setMessageCost(scenario, messageCostMicros);
@@ -161,7 +191,7 @@ class ControllerOverloadTest {
       scenario.deposeLeaders();
     }
 
-    assertAnswers(scenario, attempts, expectedAnswers);
+    return attempts;
   }
 
   /** Offers 500 checkouts of three votes per second, for {@link #ELECTION_INTERVAL}. */
