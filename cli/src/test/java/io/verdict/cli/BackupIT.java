@@ -126,6 +126,49 @@ class BackupIT {
   }
 
   @Test
+  void requiresABrokerExactlyWhileItIsRegistered() throws Exception {
+    cluster.runClientCommand("topic", "delete", "orders");
+    cluster.processes().stopCluster();
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(createBackup(nodeId).exitCode()).isZero();
+    }
+    // A restore discards the addresses of the nodes that the controller has met.
+    MoreFiles.deleteRecursively(getDataDirectory(1));
+    assertThat(restoreNode(1).exitCode()).isZero();
+    assertThat(verifyControllerAloneAfter("broker", "list").output()).contains("Nodes [2] are not");
+    assertThat(verifyControllerAloneAfter("broker", "unregister", "2").exitCode()).isZero();
+  }
+
+  @Test
+  void doesNotRequireAnUnregisteredBrokerThatAnotherNodeHasMet() throws Exception {
+    cluster.close();
+    cluster = TestCluster.startCluster(3, 1, Map.of());
+    awaitStoredAddress(3, 4);
+    cluster.processes().stopCluster();
+    cluster.processes().getNode(2).startProcess();
+    runControllerUntilSuccess("broker", "unregister", "4");
+    for (int nodeId : List.of(1, 2, 3)) {
+      assertThat(createBackup(nodeId).exitCode()).isZero();
+    }
+    assertThat(verifyBackup().exitCode()).isZero();
+  }
+
+  private CommandResult verifyControllerAloneAfter(String... command) throws IOException {
+    runControllerUntilSuccess(command);
+    MoreFiles.deleteDirectoryContents(backup);
+    assertThat(createBackup(1).exitCode()).isZero();
+    return verifyBackup();
+  }
+
+  private void runControllerUntilSuccess(String... command) throws IOException {
+    cluster.processes().getNode(1).startProcess();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> cluster.runClientCommand(command).exitCode() == 0);
+    cluster.processes().stopCluster();
+  }
+
+  @Test
   void httpServiceDoesNotContactTheBrokersOfTheBackup() throws Exception {
     cluster.processes().stopCluster();
     for (int nodeId : List.of(1, 2)) {
@@ -153,13 +196,8 @@ class BackupIT {
   void refusesRunningIncompleteDamagedAndInconsistentBackups() throws Exception {
     assertThat(createBackup(1).error()).contains("in use");
     Path witnesses = getDataDirectory(2).resolve("witnesses");
-    // A node stores a new peer's address up to 1 s after they connect.
-    byte[] brokerAddress =
-        Codec.of(Address.class)
-            .encode(cluster.processes().getNode(2).config().advertisedListener());
-    Path controllerWitnesses = getDataDirectory(1).resolve("witnesses");
-    await().until(() -> Files.exists(witnesses) && Files.exists(controllerWitnesses));
-    await().until(() -> Bytes.indexOf(Files.readAllBytes(controllerWitnesses), brokerAddress) >= 0);
+    await().until(() -> Files.exists(witnesses));
+    awaitStoredAddress(1, 2);
     cluster.processes().stopCluster();
     assertThat(createBackup(1).exitCode()).isZero();
     assertThat(createBackup(1).error()).contains("is not empty");
@@ -266,6 +304,17 @@ class BackupIT {
                 Stream.of("txn", "commit", "--json", "--key=" + key, "--record=orders:k:" + key),
                 Stream.of(options))
             .toArray(String[]::new));
+  }
+
+  /** A node stores a new peer's address up to 1 s after they connect. */
+  private void awaitStoredAddress(int nodeId, int peerId) {
+    byte[] address =
+        Codec.of(Address.class)
+            .encode(cluster.processes().getNode(peerId).config().advertisedListener());
+    Path file = getDataDirectory(nodeId).resolve("witnesses");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.exists(file) && Bytes.indexOf(Files.readAllBytes(file), address) >= 0);
   }
 
   private CommandResult createBackup(int nodeId) {

@@ -92,14 +92,15 @@ public record ClusterBackup(Path directory) {
     if (manifests.isEmpty()) {
       throw new IllegalArgumentException(directory + " holds no backup");
     }
-    Set<Integer> missingNodeIds = new TreeSet<>();
+    Set<Integer> witnessedNodeIds = new TreeSet<>();
     for (BackupManifest manifest : manifests) {
-      missingNodeIds.addAll(manifest.witnesses().addressByNodeId().keySet());
+      witnessedNodeIds.addAll(manifest.witnesses().addressByNodeId().keySet());
       for (BackupManifest other : manifests) {
         manifest.checkConsistent(other);
       }
     }
     List<Integer> nodeIds = manifests.stream().map(BackupManifest::getNodeId).sorted().toList();
+    Set<Integer> missingNodeIds = createRestorePlan(nodeIds).listClusterNodeIds(witnessedNodeIds);
     missingNodeIds.removeAll(nodeIds);
     long creationMillis =
         manifests.stream().mapToLong(BackupManifest::wallClockMillis).min().orElseThrow();
@@ -143,15 +144,15 @@ public record ClusterBackup(Path directory) {
       String identityPath = DirectoryIdentity.FILE.path();
       paths.remove(identityPath);
       copyFiles(source, paths, target);
-      createRestorePlan().adjustDirectory(target);
+      createRestorePlan(checkManifests().nodeIds()).adjustDirectory(target);
       copyFiles(source, List.of(identityPath), target);
     }
   }
 
   /** Treats a damaged part as missing, since a shortened log would hide acknowledged entries. */
-  private RestorePlan createRestorePlan() throws IOException {
+  private RestorePlan createRestorePlan(List<Integer> nodeIds) throws IOException {
     RestorePlan plan = new RestorePlan();
-    for (int nodeId : checkManifests().nodeIds()) {
+    for (int nodeId : nodeIds) {
       Disk part = openPart(nodeId);
       try {
         boolean isController = !RestoreMarker.FILE.readRequiredRecord(part).lastTerms().isEmpty();

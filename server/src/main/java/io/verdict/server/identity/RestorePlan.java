@@ -3,6 +3,7 @@ package io.verdict.server.identity;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.runtime.Disk;
+import io.verdict.server.controller.OfflineMetadata;
 import io.verdict.server.raft.ProvenPrefix;
 import io.verdict.server.raft.ProvenPrefix.LogEnd;
 import io.verdict.server.raft.ProvenPrefix.StoppedReplica;
@@ -21,6 +22,7 @@ public final class RestorePlan {
   private final Map<Integer, List<StoppedReplica>> replicasByGroupId = new TreeMap<>();
   private final Map<Integer, Long> lastTerms = new TreeMap<>();
   private final Set<Long> incarnationIds = new TreeSet<>();
+  private final Set<Integer> initialControllerIds = new TreeSet<>();
   private long wallClockMillis = Long.MAX_VALUE;
 
   /** Adds one node's copy, which has a {@link RestoreMarker}. It is only read. */
@@ -30,6 +32,9 @@ public final class RestorePlan {
     wallClockMillis = Math.min(wallClockMillis, marker.backupWallClockMillis());
     marker.lastTerms().forEach((groupId, term) -> lastTerms.merge(groupId, term, Math::max));
     incarnationIds.addAll(identity.endPositions().keySet());
+    if (identity.founding() != null) {
+      identity.founding().controllers().forEach(id -> initialControllerIds.add(id.nodeId()));
+    }
     WitnessStore.readContents(part)
         .evidenceByDirectoryId()
         .values()
@@ -46,6 +51,29 @@ public final class RestorePlan {
             .add(reader.getReplica(id, log.groupId()));
       }
     }
+  }
+
+  /**
+   * Returns the voters and the registered brokers. Unless every voter of the metadata log was
+   * added, the logs may be outdated, and the result also has {@code witnessedNodeIds}.
+   */
+  Set<Integer> listClusterNodeIds(Set<Integer> witnessedNodeIds) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    replicasByGroupId
+        .values()
+        .forEach(replicas -> nodeIds.addAll(new ProvenPrefix(replicas).listVoterNodeIds()));
+    List<StoppedReplica> metadataReplicas = replicasByGroupId.get(GroupIds.METADATA);
+    if (metadataReplicas != null) {
+      ProvenPrefix prefix = new ProvenPrefix(metadataReplicas);
+      nodeIds.addAll(OfflineMetadata.listBrokerIds(prefix));
+      if (prefix.isComplete()) {
+        return nodeIds;
+      }
+    } else {
+      nodeIds.addAll(initialControllerIds);
+    }
+    nodeIds.addAll(witnessedNodeIds);
+    return nodeIds;
   }
 
   /** Adjusts {@code target}, which holds the files of one of the added parts. */

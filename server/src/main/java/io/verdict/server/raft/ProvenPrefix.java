@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The entries of a stopped group that every later leader holds, whichever replicas start first. The
@@ -92,6 +94,27 @@ public final class ProvenPrefix {
       index--;
     }
     return new LogEnd(index, isComplete ? index : replica.getLastIndex());
+  }
+
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  public List<Integer> listVoterNodeIds() {
+    return membership.voters().stream().map(Member::nodeId).toList();
+  }
+
+  /**
+   * Passes the state machine's snapshot, and then each later command of the prefix with its index.
+   */
+  public void replayPrefix(Consumer<byte[]> onSnapshot, ObjLongConsumer<byte[]> onCommand) {
+    onSnapshot.accept(SnapshotContent.decode(holder.snapshot()).state());
+    long index = holder.snapshot().index();
+    for (LogEntry entry : holder.entries()) {
+      if (++index <= lastIndex && entry.type() == LogEntry.Type.COMMAND) {
+        onCommand.accept(entry.payload(), index);
+      }
+    }
   }
 
   private void extendPrefix(StoppedReplica replica) {

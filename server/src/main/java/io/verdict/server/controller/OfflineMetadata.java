@@ -1,0 +1,20 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.server.raft.ProvenPrefix;
+import java.util.List;
+
+/** Reads the metadata log of stopped controllers. */
+public final class OfflineMetadata {
+  private OfflineMetadata() {}
+
+  /** Returns the brokers that are registered at the end of {@code prefix}. */
+  public static List<Integer> listBrokerIds(ProvenPrefix prefix) {
+    MetadataState state = new MetadataState();
+    prefix.replayPrefix(
+        state::restoreSnapshot,
+        (command, index) ->
+            state.applyEntry(index, (MetadataRecord.Entry) MetadataRecord.CODEC.decode(command)));
+    return state.getImage().getBrokers().stream().map(BrokerMetadata::nodeId).toList();
+  }
+}
