@@ -24,6 +24,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks whose free space is below the reserve, on whole clusters. All times are simulated. */
 class FullDiskTest {
@@ -189,6 +191,39 @@ class FullDiskTest {
 
     assertThat(larger.cluster.getMetadata().getPartitions())
         .allSatisfy(partition -> assertThat(partition.replicaNodeIds()).doesNotContain(drainedId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesReplicasFromFullBrokersToEmptyOnes(boolean isDrain) {
+    Scenario larger = Scenario.startCluster(3, 6, 3);
+    List<SimulatedNode> emptyBrokers = larger.cluster.brokers.subList(3, 6);
+    for (boolean isDraining : List.of(true, false)) {
+      for (SimulatedNode broker : emptyBrokers) {
+        larger.performOperation(new AdminOperation.DrainBroker(broker.getNodeId(), isDraining));
+      }
+      larger.runFor(Duration.ofMinutes(1));
+    }
+    // The disk that fills first misses the last writes.
+    fillDisks(larger.cluster.brokers.subList(2, 3));
+    larger.runFor(Duration.ofSeconds(5));
+    larger.commitTransaction(larger.openProducer());
+    fillDisks(larger.cluster.brokers.subList(0, 3));
+    larger.runFor(Duration.ofSeconds(5));
+    int fullId = larger.cluster.brokers.get(0).getNodeId();
+
+    larger.performOperation(
+        isDrain
+            ? new AdminOperation.DrainBroker(fullId, /* draining= */ true)
+            : new AdminOperation.Rebalance(/* enabled= */ true));
+    larger.runFor(Duration.ofMinutes(2));
+
+    assertThat(larger.cluster.getMetadata().isRebalancing()).isFalse();
+    assertThat(larger.cluster.getMetadata().getPartitions())
+        .noneMatch(partition -> partition.isReassigning())
+        .anySatisfy(partition -> assertThat(partition.replicaNodeIds()).doesNotContain(fullId));
+    larger.cluster.nodes.forEach(node -> node.disk.clearFaults());
+    larger.checkPromises();
   }
 
   @Test

@@ -181,16 +181,21 @@ final class LeaderSelector {
       return appointBest(
           partition, Reason.LEADER_SHUTTING_DOWN, nodeId -> liveness.isHealthyFor(nodeId, 0));
     }
+    PartitionReport report = states.getCurrentReport(partition);
     if (leader.heartbeat.diskImpaired()) {
-      return hasHealthyMajority(partition)
-          ? appointBest(partition, Reason.DISK_IMPAIRED, this::isStable)
+      if (hasHealthyMajority(partition)) {
+        return appointBest(partition, Reason.DISK_IMPAIRED, this::isStable);
+      }
+      // A reassignment cannot free a full leader's disk before another replica leads.
+      boolean isLeaving = !NodeIds.contains(partition.targetNodeIds(), partition.leaderId());
+      return isLeaving && balance && report != null && report.serving()
+          ? findPlannedMove(partition, report)
           : null;
     }
     if (leader.service.isDemoted()) {
       return appointBest(
           partition, Reason.LEADER_DEMOTED, nodeId -> isReadyToLead(partition, nodeId));
     }
-    PartitionReport report = states.getCurrentReport(partition);
     if (report != null && !report.serving()) {
       return replaceLeaderWithoutQuorum(partition);
     }

@@ -350,8 +350,11 @@ final class Leader implements Role {
 
   /** Returns whether a follower holds everything that was committed at the previous poll. */
   boolean isCaughtUp(Replicator replicator) {
-    return replicator.isHealthy()
-        && replicator.getMatchIndex() >= Math.max(polledCommitIndex, termStartIndex);
+    return replicator.isHealthy() && hasCommittedEntries(replicator);
+  }
+
+  private boolean hasCommittedEntries(Replicator replicator) {
+    return replicator.getMatchIndex() >= Math.max(polledCommitIndex, termStartIndex);
   }
 
   /** Returns whether {@code nodeId} is a voter, and no majority is caught up. */
@@ -387,7 +390,11 @@ final class Leader implements Role {
     for (Replicator replicator : replicators) {
       Member member = replicator.getMember();
       if (member != null) {
-        planner.addNode(member, replicator.isInContact(), isCaughtUp(replicator));
+        if (replicator.isInContact() && replicator.isDiskFull()) {
+          planner.addFullNode(member, hasCommittedEntries(replicator));
+        } else {
+          planner.addNode(member, replicator.isInContact(), isCaughtUp(replicator));
+        }
       }
     }
     membershipMayDiffer = !areTargetsAgreed || !planner.isTargetReached();

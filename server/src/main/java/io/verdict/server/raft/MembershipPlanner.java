@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the next single-voter change from a membership towards the target nodes. */
@@ -13,6 +14,9 @@ final class MembershipPlanner {
   private final Membership membership;
   private final List<Integer> targetIds;
   private final Map<Integer, Node> nodes = new TreeMap<>();
+
+  /** Whether each reachable node with a full disk holds the committed entries, by node id. */
+  private final Map<Integer, Boolean> fullNodes = new TreeMap<>();
 
   private record Node(Member member, boolean reachable, boolean caughtUp) {}
 
@@ -24,6 +28,12 @@ final class MembershipPlanner {
   /** Describes the replica that a node currently has. */
   void addNode(Member member, boolean reachable, boolean caughtUp) {
     nodes.put(member.nodeId(), new Node(member, reachable, caughtUp));
+  }
+
+  /** Describes a reachable replica that cannot catch up, because its disk is full. */
+  void addFullNode(Member member, boolean hasCommittedEntries) {
+    addNode(member, true, false);
+    fullNodes.put(member.nodeId(), hasCommittedEntries);
   }
 
   boolean isTargetReached() {
@@ -50,7 +60,9 @@ final class MembershipPlanner {
       boolean targetsCaughtUp = targetIds.stream().allMatch(this::isCaughtUp);
       membership.voters().stream()
           .filter(voter -> !targetIds.contains(voter.nodeId()))
-          .filter(voter -> targetsCaughtUp || !isReachable(voter))
+          .filter(
+              voter ->
+                  targetsCaughtUp || !isReachable(voter) || isRemovableBesideFullTargets(voter))
           .sorted(Comparator.comparing(this::isReachable))
           .forEach(voter -> options.add(membership.removeVoter(voter, false)));
     }
@@ -58,6 +70,19 @@ final class MembershipPlanner {
         .filter(option -> option.hasMajority(this::isReachable))
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * A move that waited for a full target could never free a cluster of full disks. The remaining
+   * voters must be able to commit, and to accept writes if the present ones do.
+   */
+  private boolean isRemovableBesideFullTargets(Member voter) {
+    Membership remaining = membership.removeVoter(voter, false);
+    Predicate<Member> isWritable = member -> isCaughtUp(member.nodeId());
+    return targetIds.stream().allMatch(id -> isCaughtUp(id) || fullNodes.containsKey(id))
+        && remaining.hasMajority(
+            isWritable.or(member -> fullNodes.getOrDefault(member.nodeId(), false)))
+        && (remaining.hasMajority(isWritable) || !membership.hasMajority(isWritable));
   }
 
   private boolean areAllTargetsVoters() {
