@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits offsets without waiting for the responses, as {@code commitAsync} does. */
 class PipelinedCommitTest implements SimulatedSocket.Handler {
@@ -264,29 +266,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   @Test
   void laterTransactionSupersedesTheRetriedCommitOfAMember() {
     BlockingKafkaClient other = new BlockingKafkaClient(scenario, /* isJava= */ true);
-    other.connections.requestTimeout = Duration.ofSeconds(5);
-    var join =
-        new JoinGroupRequestData()
-            .setGroupId(GROUP_ID)
-            .setGroupInstanceId("instance")
-            .setProtocolType("test")
-            .setSessionTimeoutMs(60_000);
-    join.protocols().add(new JoinGroupRequestProtocol().setName("test"));
-    var member =
-        ((JoinGroupResponse) other.callCoordinator(CoordinatorType.GROUP, GROUP_ID, join)).data();
-    other.callCoordinator(
-        CoordinatorType.GROUP,
-        GROUP_ID,
-        new SyncGroupRequestData()
-            .setGroupId(GROUP_ID)
-            .setMemberId(member.memberId())
-            .setGenerationId(member.generationId())
-            .setProtocolType("test")
-            .setProtocolName("test"));
-    ApiMessage commit =
-        KafkaRequests.createOffsetCommit(GROUP_ID, 2)
-            .setMemberId(member.memberId())
-            .setGenerationIdOrMemberEpoch(member.generationId());
+    ApiMessage commit = createMemberCommit(other);
     InitProducerIdResponseData producer = other.initializeProducer("id");
     SimulatedSocket socket = connectToCoordinator("librdkafka");
     sendTransactionalOffset(other, producer, 1);
@@ -346,6 +326,242 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(other)).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsQueuedBeforeATransactionSucceedWithoutARetry(boolean isMember) {
+    Pipeline pipeline = new Pipeline(isMember);
+    pipeline.sendCommits(300);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    assertThat(pendingHeaders).isNotEmpty();
+    scenario.runFor(Duration.ofMillis(50));
+    pipeline.commitTransaction();
+
+    awaitLastError();
+    assertThat(errors).containsOnly(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NONE", "false, COORDINATOR_LOAD_IN_PROGRESS"})
+  void retriesOfEqualQueuedCommitsKeepALaterTransactionsOffset(
+      boolean isMember, Errors expectedError) {
+    Pipeline pipeline = new Pipeline(isMember);
+    pipeline.sendCommits(300);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    pipeline.commitTransaction();
+
+    pipeline.retryRefusedCommits();
+
+    assertThat(errors).containsOnly(expectedError);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10})
+  void retryAfterAnEqualCallKeepsALaterTransactionsOffset(int callCount) {
+    assertRetryAfterAnEqualCallKeepsOffset(callCount, Duration.ofMillis(100));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "equal-async-commits-undo-transaction: the commit equals a deliberate rewind",
+      withExceptions = AssertionError.class)
+  void lateRetryAfterAnEqualCallKeepsALaterTransactionsOffset() {
+    assertRetryAfterAnEqualCallKeepsOffset(1, Duration.ofSeconds(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "equal-async-commits-undo-transaction: the commit equals a deliberate rewind",
+      withExceptions = AssertionError.class)
+  void commitSentAfterALaterTransactionsWriteKeepsItsOffset() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.writeOffset(3);
+    pipeline.sendCommits(1);
+    pipeline.commitTransaction();
+
+    pipeline.retryRefusedCommits();
+
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  @Test
+  void overlappingEqualCallsDoNotExhaustEachOthersAttempts() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.sendConflictingCommit(1);
+    // A second call's first attempt, and the first call's retry.
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    pipeline.sendCommits(1);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    // The second call's second attempt is refused, and the first call's last attempt succeeds.
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(100));
+    pipeline.sendCommits(1);
+    scenario.waitUntil(Duration.ofSeconds(10), () -> pendingHeaders.size() == 1);
+    pipeline.commitTransaction();
+
+    pipeline.sendCommits(1);
+
+    awaitLastError();
+    errors.subList(0, errors.size() - 1).clear();
+    pipeline.retryRefusedCommits();
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, 3", "true, false, 3", "false, true, 2", "false, false, 2"})
+  void retriedCommitOfAMemberSucceedsAndKeepsTheOffsetOfALaterTransaction(
+      boolean isCommit, boolean isPendingAtRetry, long expectedOffset) {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.writeOffset(1);
+    pipeline.commitTransaction();
+    // After this response, the commit waits for a close instead of being refused at once.
+    sendRequest(pipeline.socket, KafkaRequests.createOffsetFetch(GROUP_ID));
+    awaitLastError();
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(100));
+    pipeline.writeOffset(3);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    if (isPendingAtRetry) {
+      pipeline.sendCommits(1);
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(pipeline.client.endTransaction("id", pipeline.producer, isCommit))
+        .isEqualTo(Errors.NONE);
+    if (!isPendingAtRetry) {
+      pipeline.sendCommits(1);
+    }
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(expectedOffset);
+    pipeline.sendCommits(1);
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).as("after a new call").isEqualTo(2);
+  }
+
+  @Test
+  void retriedCommitOfAMemberSucceedsAndKeepsALaterCommitOfItsConnection() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.sendConflictingCommit(1);
+
+    var laterTopics = KafkaRequests.createOffsetCommit(GROUP_ID, 4).topics();
+    sendRequest(pipeline.socket, pipeline.commit.duplicate().setTopics(laterTopics));
+    pipeline.sendCommits(1);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(4);
+  }
+
+  @Test
+  void synchronousRewindsToARefusedOffsetAreApplied() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    for (int offset = 3; offset < 8; offset++) {
+      pipeline.sendConflictingCommit(offset);
+
+      pipeline.retryRefusedCommits();
+
+      assertThat(errors).containsExactly(Errors.NONE);
+      assertThat(fetchOffset(pipeline.client)).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, NONE, 2", "1, COORDINATOR_LOAD_IN_PROGRESS, 3"})
+  void rewindDuringAnEqualCallIsAppliedOrFails(
+      int earlyRetryCount, Errors expectedError, long expectedOffset) {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.sendConflictingCommit(1);
+    errors.clear();
+    pipeline.sendCommits(earlyRetryCount);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    pipeline.commitTransaction();
+
+    pipeline.sendCommits(2 - earlyRetryCount);
+    pipeline.retryRefusedCommits();
+
+    assertThat(awaitLastError()).isEqualTo(expectedError);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(expectedOffset);
+  }
+
+  private void assertRetryAfterAnEqualCallKeepsOffset(int callCount, Duration retryBackoff) {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.sendConflictingCommit(1);
+    errors.clear();
+    pipeline.sendCommits(callCount);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    pipeline.commitTransaction();
+    scenario.runFor(retryBackoff);
+
+    pipeline.sendCommits(1);
+    if (awaitLastError() != Errors.NONE) {
+      pipeline.sendCommits(1);
+      awaitLastError();
+    }
+
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  /** A transactional producer, and a librdkafka consumer whose commits all have offset 2. */
+  private final class Pipeline {
+    private final BlockingKafkaClient client =
+        new BlockingKafkaClient(scenario, /* isJava= */ true);
+    private final OffsetCommitRequestData commit;
+    private final InitProducerIdResponseData producer;
+    private final SimulatedSocket socket;
+
+    Pipeline(boolean isMember) {
+      commitOffset(client);
+      commit =
+          isMember ? createMemberCommit(client) : KafkaRequests.createOffsetCommit(GROUP_ID, 2);
+      producer = client.initializeProducer("id");
+      socket = connectToCoordinator("librdkafka");
+    }
+
+    void sendCommits(int commitCount) {
+      for (int index = 0; index < commitCount; index++) {
+        sendRequest(socket, commit);
+      }
+    }
+
+    void sendConflictingCommit(long transactionOffset) {
+      writeOffset(transactionOffset);
+      commitTransaction();
+      sendCommits(1);
+      assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    /** Retries twice, as librdkafka does. {@code errors} keeps the last round's responses. */
+    void retryRefusedCommits() {
+      awaitLastError();
+      for (int round = 0; round < 2; round++) {
+        int refusalCount = Collections.frequency(errors, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        if (refusalCount > 0) {
+          errors.clear();
+          sendCommits(refusalCount);
+          awaitLastError();
+        }
+      }
+    }
+
+    void writeOffset(long offset) {
+      sendTransactionalOffset(client, producer, offset);
+    }
+
+    void commitTransaction() {
+      assertThat(client.endTransaction("id", producer, /* isCommit= */ true))
+          .isEqualTo(Errors.NONE);
+      producer.setProducerEpoch((short) (producer.producerEpoch() + 1));
+    }
+  }
+
   @Override
   public void onFrame(ByteBuffer frame) {
     errors.add(
@@ -384,6 +600,32 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     pendingHeaders.add(header);
     socket.sendFrame(
         RequestUtils.serialize(header.data(), header.headerVersion(), request, version));
+  }
+
+  /** Joins the group, and returns the member's commit of offset 2. */
+  private static OffsetCommitRequestData createMemberCommit(BlockingKafkaClient client) {
+    client.connections.requestTimeout = Duration.ofSeconds(5);
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId(GROUP_ID)
+            .setGroupInstanceId("instance")
+            .setProtocolType("test")
+            .setSessionTimeoutMs(60_000);
+    join.protocols().add(new JoinGroupRequestProtocol().setName("test"));
+    var member =
+        ((JoinGroupResponse) client.callCoordinator(CoordinatorType.GROUP, GROUP_ID, join)).data();
+    client.callCoordinator(
+        CoordinatorType.GROUP,
+        GROUP_ID,
+        new SyncGroupRequestData()
+            .setGroupId(GROUP_ID)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId())
+            .setProtocolType("test")
+            .setProtocolName("test"));
+    return KafkaRequests.createOffsetCommit(GROUP_ID, 2)
+        .setMemberId(member.memberId())
+        .setGenerationIdOrMemberEpoch(member.generationId());
   }
 
   private static void sendTransactionalOffset(

@@ -61,6 +61,14 @@ public record NodeTiming(Timing timing) {
     return 6 * getCloseWaitNanos();
   }
 
+  /**
+   * Returns how long after a refusal a second equal offset commit may be the retry. A synchronous
+   * caller's next commit arrives later, because its retry waits for the connection's close.
+   */
+  public long getMaxCommitBackoffNanos() {
+    return getCloseWaitNanos();
+  }
+
   /** Returns how long a broker waits for a coordinator's list of groups, through a failover. */
   public long getGroupQueryTimeoutNanos() {
     return 4 * timing.getDurableResponseNanos();

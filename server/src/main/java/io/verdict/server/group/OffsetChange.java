@@ -80,10 +80,10 @@ final class OffsetChange<T> {
         request.getConnection().getAttachment(RefusedCommits.class, RefusedCommits::new);
     attempt =
         commit == null
-            ? new RefusedCommits.Attempt(1, arrivalNanos)
-            : refusedCommits.identifyAttempt(commit, arrivalNanos);
+            ? RefusedCommits.Attempt.createFirst(arrivalNanos)
+            : refusedCommits.identifyAttempt(commit, arrivalNanos, timing);
     // The connection's bounds do not apply to an earlier attempt.
-    earliestSendNanos = attempt.number() > 1 ? Long.MIN_VALUE : sendTime.pollEarliestSendNanos();
+    earliestSendNanos = attempt.mayBeRetry() ? Long.MIN_VALUE : sendTime.pollEarliestSendNanos();
   }
 
   /** Unless {@code refusal}, the result of validation, is NONE, it is the response. */
@@ -120,8 +120,7 @@ final class OffsetChange<T> {
       return;
     }
     if (hasConflict && isRetriedInBackground && commit != null) {
-      long nowNanos = loop.getContext().loop().getMonotonicNanos();
-      refusedCommits.recordRefusal(commit, attempt, nowNanos + timing.getCommitRetryTimeoutNanos());
+      refusedCommits.recordRefusal(commit, attempt, loop.getContext().loop().getMonotonicNanos());
     }
     reply.sendResult(result);
   }
@@ -134,7 +133,9 @@ final class OffsetChange<T> {
       // A transaction can also overtake the commits that are queued behind this one.
       contention.startTracking();
     }
-    long latestSendNanos = isFromMember ? attempt.firstArrivalNanos() : arrivalNanos;
+    // A non-member may be an admin client, which never retries.
+    boolean mayBeNewCall = !isFromMember || attempt.isAmbiguous();
+    long latestSendNanos = mayBeNewCall ? arrivalNanos : attempt.firstArrivalNanos();
     long sessionId = orderIfOpen.sessionId();
     List<CoordinatorRecord> records = new ArrayList<>();
     Set<TopicPartition> refusedPartitions = new HashSet<>();
@@ -142,9 +143,8 @@ final class OffsetChange<T> {
       if (contention.isSuperseded(record.key(), sessionId, latestSendNanos)) {
         continue;
       }
-      // A non-member's retry may be an admin client's new call, which must not succeed unapplied.
-      if (!isFromMember
-          && attempt.number() > 1
+      // A retry must not be applied, and a new call must not succeed unapplied.
+      if (attempt.mayBeRetry()
           && record.key() instanceof OffsetCommitKey key
           && contention.mayBeSupersededByItsApplication(
               key, sessionId, attempt.firstArrivalNanos())) {
@@ -198,9 +198,12 @@ final class OffsetChange<T> {
     RequestOrder order = hasWaited ? orderIfOpen : initialOrder;
     boolean isReserved = !hasWaited && contention.isReservedByOtherSession(keys, order.sessionId());
     // A write behind that of a pending transaction would prevail even if the transaction commits.
+    // A refusal would reorder librdkafka's commits, so they wait for the outcome from the start.
     boolean hasLaterPendingWrite =
         isCommit
-            && (hasWaited || attempt.number() > 1)
+            && (hasWaited
+                || attempt.mayBeRetry()
+                || (isRetriedInBackground && conflicts.hasConflict(keys, order)))
             && contention.hasPendingWrite(keys, attempt.firstArrivalNanos());
     if (!isReserved && !hasLaterPendingWrite && conflicts.tryAdmitChanges(keys, order)) {
       return changes;
