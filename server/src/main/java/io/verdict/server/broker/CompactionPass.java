@@ -103,7 +103,7 @@ final class CompactionPass {
       visitNextPage(this::filterBatch, this::copySurvivors);
     } else if (expiredOffset > chunkStartOffset) {
       chunkStartOffset = expiredOffset;
-      cleaner.deleteRecords(expiredOffset, this::continueAfterAppend);
+      cleaner.deleteRecords(expiredOffset, cleaner.suspendPass(this::continueAfterAppend));
     } else if (chunkStartOffset < endOffset) {
       appendChunk();
     } else {

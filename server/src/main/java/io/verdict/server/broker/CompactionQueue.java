@@ -4,6 +4,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +14,9 @@ import java.util.function.Consumer;
 final class CompactionQueue {
   private final EventLoop loop;
   private final Worker worker;
-  private final Queue<Consumer<Runnable>> passes = new ArrayDeque<>();
+  private final Queue<QueuedPass> passes = new ArrayDeque<>();
+
+  private record QueuedPass(BooleanSupplier isBlocked, Consumer<Runnable> task) {}
 
   CompactionQueue(EventLoop loop, Worker worker) {
     this.loop = loop;
@@ -21,11 +24,15 @@ final class CompactionQueue {
   }
 
   /** {@code pass} must run its argument when it has ended. */
-  void addPass(Consumer<Runnable> pass) {
-    passes.add(pass);
+  void addPass(BooleanSupplier isBlocked, Consumer<Runnable> pass) {
+    passes.add(new QueuedPass(isBlocked, pass));
     if (passes.size() == 1) {
       startPass();
     }
+  }
+
+  boolean hasUnblockedPass() {
+    return passes.stream().anyMatch(pass -> !pass.isBlocked().getAsBoolean());
   }
 
   /** Runs {@code task} on the worker, and then {@code callback} on the event loop. */
@@ -38,7 +45,7 @@ final class CompactionQueue {
   }
 
   private void startPass() {
-    passes.element().accept(() -> loop.execute(this::removePass));
+    passes.element().task().accept(() -> loop.execute(this::removePass));
   }
 
   private void removePass() {

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,12 @@ public final class PartitionCleaner {
   private boolean isPassWaiting;
 
   private boolean hasOversizedBatch;
+
+  /** A pass's entry is unapplied, possibly after that pass has ended, so no other may start. */
+  private boolean isPassEntryPending;
+
+  /** Continues the pass that waits for that entry. Clearing it frees the pass's table of keys. */
+  private @Nullable Consumer<ErrorCode> passContinuation;
 
   private record PendingEntry(long index, long timeMillis, Consumer<ErrorCode> callback) {}
 
@@ -65,7 +72,9 @@ public final class PartitionCleaner {
     if (!leader.isActive() || !replica.hasQuorum()) {
       callback.accept(ErrorCode.NOT_LEADER);
     } else if (replica.getAppendError() == ErrorCode.NONE) {
-      appendEntry(entryFactory, callback);
+      appendEntry(entryFactory, suspendPass(callback));
+    } else if (mustYieldPass()) {
+      callback.accept(ErrorCode.TIMED_OUT);
     } else {
       // The pass waits, because a new one would append the earlier chunks again.
       isPassWaiting = true;
@@ -75,6 +84,35 @@ public final class PartitionCleaner {
               context.cluster().getTiming().getDurableResponseNanos(),
               () -> appendChunk(entryFactory, callback));
     }
+  }
+
+  /** Returns the callback for an entry of the running pass, which may end before it commits. */
+  Consumer<ErrorCode> suspendPass(Consumer<ErrorCode> continuation) {
+    isPassEntryPending = true;
+    passContinuation = continuation;
+    return error -> {
+      isPassEntryPending = false;
+      resumePass(error);
+    };
+  }
+
+  private void resumePass(ErrorCode error) {
+    Consumer<ErrorCode> continuation = passContinuation;
+    passContinuation = null;
+    if (continuation != null) {
+      continuation.accept(error);
+    }
+  }
+
+  private boolean isBlocked() {
+    return !leader.isActive()
+        || !replica.hasQuorum()
+        || replica.getAppendError() == ErrorCode.DISK_FULL;
+  }
+
+  /** An event loop runs one pass at a time, so a blocked pass ends if another could proceed. */
+  private boolean mustYieldPass() {
+    return isBlocked() && context.compactions().hasUnblockedPass();
   }
 
   private void appendEntry(LongFunction<ControlEntry> entryFactory, Consumer<ErrorCode> callback) {
@@ -119,6 +157,9 @@ public final class PartitionCleaner {
 
   /** Applies retention to a partition that is or was compacted, and queues a pass if one is due. */
   void runMaintenance(TopicConfig config) {
+    if (passContinuation != null && mustYieldPass()) {
+      resumePass(ErrorCode.TIMED_OUT);
+    }
     if (!config.isCompacted() && !log.hasChunks()) {
       return;
     }
@@ -256,7 +297,8 @@ public final class PartitionCleaner {
           if (isConfirmed) {
             context
                 .compactions()
-                .addPass(onEnded -> startPass(config, segments, timeMillis, onEnded));
+                .addPass(
+                    this::isBlocked, onEnded -> startPass(config, segments, timeMillis, onEnded));
           }
         });
   }
@@ -266,7 +308,7 @@ public final class PartitionCleaner {
     long compactedOffset = log.getEndOffset();
     List<DirtySegment> cleanable =
         segments.stream().filter(segment -> segment.endOffset() > compactedOffset).toList();
-    if (!isCurrent(config) || !isPassDue(config, cleanable)) {
+    if (!isCurrent(config) || isBlocked() || isPassEntryPending || !isPassDue(config, cleanable)) {
       endPass(ErrorCode.NONE, onEnded);
       return;
     }

@@ -382,12 +382,27 @@ class CompactionTest {
     assertThat(topic.readRecords()).containsExactly(Map.entry(2L, "c=1"));
   }
 
-  private void fillDisksDuringPass() {
+  @Test
+  void tombstoneRetentionExcludesAPauseBetweenTwoChunks() {
+    topic.configureTopic("delete.retention.ms", "60000");
+    fillDisksDuringPass("a=1", "a=");
+    cluster.runForMillis(120_000);
+
+    cluster.nodes.forEach(node -> node.disk.clearFaults());
+    cluster.runForMillis(55_000);
+
+    assertThat(topic.readRecords().tailMap(100L)).isEqualTo(Map.of(101L, "a="));
+  }
+
+  private void fillDisksDuringPass(String... lastRecords) {
     cluster.restartWithProductionStorage();
     topic.configureTopic("cleanup.policy", "compact,delete");
     topic.configureTopic("min.compaction.lag.ms", "3600000");
     for (int key = 0; key < 100; key++) {
       topic.appendRecords(key + "=" + "x".repeat(200_000));
+    }
+    for (String record : lastRecords) {
+      topic.appendRecords(record);
     }
     topic.runCompaction();
     topic.configureTopic("min.compaction.lag.ms", "0");
