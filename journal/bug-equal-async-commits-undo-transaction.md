@@ -15,6 +15,6 @@
 In both cases the broker receives the same requests at the same times as for a deliberate rewind. Their tests are expected to fail.
 
 - **A retry over 500 ms after its refusal, after an equal call.** The default backoff is 100 ms and then 200 ms. Test: `lateRetryAfterAnEqualCallKeepsALaterTransactionsOffset`.
-- **A commit that arrives after the transaction's write.** The consumer and the producer send from different threads, and librdkafka's protocol log shows the last of 600 commits leaving after a later `TxnOffsetCommit`. Test: `commitSentAfterALaterTransactionsWriteKeepsItsOffset`.
+- **A commit that the broker reads after the transaction's write.** The consumer and the producer send from different threads, and librdkafka's protocol log shows the last of 600 commits leaving after a later `TxnOffsetCommit`. One of 94 bursts ended one below the transaction. Its 800 commits had left 4 ms earlier, so the broker probably read the two sockets in the other order. Test: `commitSentAfterALaterTransactionsWriteKeepsItsOffset`.
 
-On an overloaded broker, a burst of commits directly after a transaction can also [exhaust its retries](bug-async-commits-stall-after-conflict.md), because the connection is never idle between them. Each reports its error.
+On an overloaded broker, a burst of commits directly after a transaction can also [exhaust its retries](bug-async-commits-stall-after-conflict.md), because the connection is never idle between them. Each reports its error. Advancing the bound at a retry was rejected: behind a full queue the broker cannot see a close, so it would admit abandoned commits. Expected to fail: `retrySucceedsOnAConnectionThatIsNeverIdle`.

@@ -459,6 +459,32 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "equal-async-commits-undo-transaction: only an idle connection's bound advances",
+      withExceptions = AssertionError.class)
+  void retrySucceedsOnAConnectionThatIsNeverIdle() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    OffsetCommitRequestData unrelatedCommit = pipeline.commit.duplicate();
+    unrelatedCommit.topics().get(0).setName(Topics.PERMANENT.get(1));
+    pipeline.writeOffset(1);
+    pipeline.commitTransaction();
+
+    sendRequest(pipeline.socket, unrelatedCommit);
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pipeline.sendCommits(1);
+      for (int index = 0; index < 300; index++) {
+        sendRequest(pipeline.socket, unrelatedCommit);
+      }
+      for (int step = 0; step < 10_000 && pendingHeaders.size() > 300; step++) {
+        scenario.runFor(Duration.ofMillis(1));
+      }
+    }
+
+    awaitLastError();
+    assertThat(Collections.frequency(errors, Errors.COORDINATOR_LOAD_IN_PROGRESS)).isLessThan(3);
+  }
+
+  @Test
   void synchronousRewindsToARefusedOffsetAreApplied() {
     Pipeline pipeline = new Pipeline(/* isMember= */ true);
     for (int offset = 3; offset < 8; offset++) {
