@@ -7,6 +7,7 @@ import io.verdict.protocol.message.CoordinatorMessage;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class EpochKeeper {
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final int NONE = -1;
+
+  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A loss skips at least twice this much log time, and no cluster runs for so long. */
+  private static final long MIN_LOSS_GAP_MILLIS = 1L << 39;
+
+  /** An epoch that a loss is known to have closed before {@code detectionNanos}. */
+  private record LostEpoch(long producerId, int epoch, long detectionNanos) {}
 
   private final EventLoop loop;
   private final GatewayClient view;
@@ -30,6 +39,13 @@ final class EpochKeeper {
   /** Without a quorum the reported log time stops, although that of the leader may continue. */
   private final BitSet shardsWithQuorumAtRefresh = new BitSet();
 
+  /** When each shard last lacked a quorum or changed its route, and so may have declared a loss. */
+  private final long[] interruptionNanos;
+
+  /** The value of {@link #interruptionNanos} that each shard's last refresh has followed. */
+  private final long[] checkedInterruptionNanos;
+
+  private @Nullable LostEpoch lostEpoch;
   private long producerId = NONE;
   private int epoch = NONE;
   private boolean fenced;
@@ -48,6 +64,9 @@ final class EpochKeeper {
     this.view = view;
     this.registry = registry;
     this.shardCount = shardCount;
+    interruptionNanos = new long[shardCount];
+    Arrays.fill(interruptionNanos, loop.getMonotonicNanos());
+    checkedInterruptionNanos = interruptionNanos.clone();
     this.onOpenResult = onOpenResult;
     transactionalId = config.getTransactionalId();
     openRequests = view.createRequestTable();
@@ -118,9 +137,12 @@ final class EpochKeeper {
   }
 
   void advanceTime(long nowNanos) {
-    if (producerId != NONE && !fenced && nowNanos - lastRefreshNanos >= REFRESH_INTERVAL_NANOS) {
+    if (producerId != NONE && !fenced && checkRefreshDue(nowNanos)) {
       lastRefreshNanos = nowNanos;
       for (int shard = 0; shard < shardCount; shard++) {
+        if (view.hadQuorumAfter(shard, interruptionNanos[shard])) {
+          checkedInterruptionNanos[shard] = interruptionNanos[shard];
+        }
         shardsWithQuorumAtRefresh.set(shard, view.hasQuorum(GroupIds.getShardGroupId(shard)));
         view.sendToLeader(
             GroupIds.getShardGroupId(shard),
@@ -129,12 +151,53 @@ final class EpochKeeper {
     }
   }
 
+  /** A quorum after an interruption shows that the shard has applied any loss that caused it. */
+  private boolean checkRefreshDue(long nowNanos) {
+    boolean hasResumed = false;
+    for (int shard = 0; shard < shardCount; shard++) {
+      interruptionNanos[shard] =
+          view.hasQuorum(GroupIds.getShardGroupId(shard))
+              ? Math.max(interruptionNanos[shard], view.getControllerRouteNanos())
+              : nowNanos;
+      hasResumed |=
+          interruptionNanos[shard] != checkedInterruptionNanos[shard]
+              && view.hadQuorumAfter(shard, interruptionNanos[shard]);
+    }
+    return nowNanos - lastRefreshNanos
+        >= (hasResumed ? MIN_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS);
+  }
+
   void receiveLogTime(CoordinatorMessage.LogTime response) {
+    if (response.logTimeMillis() - registry.getLogTimeMillis(response.shard())
+        >= MIN_LOSS_GAP_MILLIS) {
+      handleLoss();
+    }
     registry.advanceLogTime(response.shard(), response.logTimeMillis());
-    if (shardsWithQuorumAtRefresh.get(response.shard())) {
+    // A former leader's answer to an earlier refresh would lower the estimate.
+    if (shardsWithQuorumAtRefresh.get(response.shard())
+        && response.logTimeMillis() == registry.getLogTimeMillis(response.shard())) {
       registry.logTimeEstimator.recordSample(
           response.shard(), response.logTimeMillis(), lastRefreshNanos);
     }
+  }
+
+  private void handleLoss() {
+    lostEpoch = new LostEpoch(producerId, epoch, loop.getMonotonicNanos());
+    // An idle instance must not take its transactional id from a successor whose open was lost.
+    // Open transactions get their answers from the shards, which also causes a new epoch.
+    if (transactionalId == null && !registry.hasTransactions() && !fenced && !isOpening()) {
+      openEpoch();
+    }
+  }
+
+  /**
+   * Returns whether a loss is known to have closed the epoch of {@code id} by {@code timeNanos}.
+   */
+  boolean wasEpochLostBy(TransactionId id, long timeNanos) {
+    return lostEpoch != null
+        && lostEpoch.producerId() == id.producerId()
+        && lostEpoch.epoch() == id.epoch()
+        && lostEpoch.detectionNanos() <= timeNanos;
   }
 
   void closeEpoch() {

@@ -75,6 +75,8 @@ final class GatewayClient implements GatewayPool.Owner {
   /** By shard, a monotonic time after which it had a quorum. It ages while this process pauses. */
   private long[] confirmationNanos = {};
 
+  private long controllerRouteNanos = NEVER_CONFIRMED;
+
   private boolean[] diskFullFlags = {};
   private long unacknowledgedBytes;
   private long lastProbeNanos;
@@ -128,6 +130,16 @@ final class GatewayClient implements GatewayPool.Owner {
   long getQuorumExpiryNanos(int shardGroupId) {
     return confirmationNanos[GroupIds.getShard(shardGroupId)]
         + getTiming().getEvidenceLifetimeNanos();
+  }
+
+  /** Returns when the route to the leader of any controller's log last changed. */
+  long getControllerRouteNanos() {
+    return controllerRouteNanos;
+  }
+
+  /** Returns whether {@code shard} is known to have had a quorum after {@code timeNanos}. */
+  boolean hadQuorumAfter(int shard, long timeNanos) {
+    return confirmationNanos[shard] > timeNanos;
   }
 
   /** Returns the age of the oldest evidence of any shard. */
@@ -242,6 +254,9 @@ final class GatewayClient implements GatewayPool.Owner {
       if (isFromActiveGateway) {
         IntHashSet groupIds = new IntHashSet();
         Arrays.stream(routes.groupIds()).forEach(groupIds::add);
+        if (!Arrays.stream(routes.groupIds()).allMatch(GroupIds::isPartition)) {
+          controllerRouteNanos = loop.getMonotonicNanos();
+        }
         retries.resendRequests(
             request -> groupIds.contains(request.getGroupId()), RetryScheduler.Cause.ROUTE_CHANGE);
         listener.onRouteChange();
@@ -265,6 +280,7 @@ final class GatewayClient implements GatewayPool.Owner {
 
   @Override
   public void onGatewayChange() {
+    controllerRouteNanos = loop.getMonotonicNanos();
     retries.resendRequests(request -> true, RetryScheduler.Cause.RESET);
     listener.onRouteChange();
   }

@@ -138,6 +138,15 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     } else if (status.error() == ErrorCode.NONE || RetryScheduler.isRetriable(status.error())) {
       transaction.lastError = status.error();
       decisions.receiveRefusal(transaction, status.error());
+    } else if (status.error() == ErrorCode.UNKNOWN_PRODUCER
+        && transaction.getCommitCall() instanceof KeyedCommitCall keyedCall
+        && (transaction.keyCreationTime != null
+            || epochKeeper.wasEpochLostBy(transaction.id, keyedCall.startNanos))) {
+      // A loss closed the epoch. Either this call began after it, or the shard refuses the next
+      // attempt by the key's age if this one may have committed.
+      finishTransaction(transaction);
+      epochKeeper.reopenEpoch(transaction.id);
+      callsAwaitingRetry.addLast(keyedCall);
     } else {
       // The shard will never accept this request; an earlier copy of it may still have committed.
       boolean wasAbort = transaction.progress.abortSent;

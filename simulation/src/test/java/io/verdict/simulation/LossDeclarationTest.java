@@ -7,10 +7,15 @@ import io.verdict.client.Aborted;
 import io.verdict.client.ClusterLoss;
 import io.verdict.client.Committed;
 import io.verdict.client.Unknown;
+import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.GatewayMessage;
+import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyState;
 import io.verdict.protocol.transaction.LostInterval;
+import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,8 +23,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When and in which version a loss is declared, and what it refuses until it is acknowledged. */
 class LossDeclarationTest {
@@ -74,6 +83,62 @@ class LossDeclarationTest {
           clients.admin.resolveOutcomeAsync(Handle.parse(handle.toString())),
           ErrorCode.OUTCOME_LOST);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,", "false,", "true, checkout", "false, checkout"})
+  void producerThatWasIdleThroughARestoreCommitsANewKey(
+      boolean hasCreationTime, @Nullable String transactionalId) throws IOException {
+    var producer = openProducerBeforeRestore(transactionalId);
+
+    assertThat(clients.commitKey(producer, "new", hasCreationTime ? clients.getNow() : null))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void producerThatWasIdleThroughARestoreIssuesResolvableHandles() throws IOException {
+    var producer = openProducerBeforeRestore(null);
+
+    assertThat(clients.resolveHandle(producer.createKeyHandle("new", clients.getNow())))
+        .isInstanceOf(Aborted.class);
+    assertThat(clients.resolveHandle(producer.beginTransaction().getHandle()))
+        .isInstanceOf(Aborted.class);
+  }
+
+  /** The producer learns of the loss only from its first attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callInALostEpochIsDecidedByItsCreationTime(boolean isKeyLost) throws IOException {
+    var producer = clients.openProducer(null);
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    startNodes();
+    Instant lostKeyTime = clients.getNow();
+    clients.commitNewKey(producer, "lost");
+    scenario.simulation.setInterceptor(
+        (source, target, message) ->
+            message instanceof GatewayMessage.LeaderResponse response
+                    && MessageCodec.INSTANCE.decode(response.message())
+                        instanceof CoordinatorMessage.LogTime
+                ? SimulatedNetwork.Interceptor.DROP
+                : 0);
+    restoreNodes(backup);
+
+    if (isKeyLost) {
+      clients.assertWithheld(producer, "lost", lostKeyTime, ErrorCode.OUTCOME_LOST);
+    } else {
+      assertThat(clients.commitKey(producer, "new", clients.getNow()))
+          .isInstanceOfSatisfying(
+              Committed.class, committed -> assertThat(committed.attemptCount()).isEqualTo(2));
+    }
+  }
+
+  private VerdictProducer<String, String> openProducerBeforeRestore(
+      @Nullable String transactionalId) throws IOException {
+    var producer = clients.openProducer(transactionalId);
+    clients.commitNewKey(producer, "stored");
+    restoreNodes(ClusterCopy.createBackup(scenario, clients.getNow()));
+    clients.acknowledgeLoss(clients.getLoss());
+    return producer;
   }
 
   @Test
