@@ -56,3 +56,20 @@ A review of release 0.2.0's manual found these caveats. The states are those of 
 | A stock Java producer commits under 10 times a second; 200 brokers have not passed | The first is the client's default backoff, and `retry.backoff.ms` changes it. The second is beyond the brief's 60 brokers, and open: its [likely cause](bug-election-collapse.md) is fixed, but the run was not repeated |
 | Elections halved the stand-in's throughput | Open until that run is repeated |
 | The 120,000 pending commits are tested in simulated time | Open: real producers refuse the excess, so a real test needs a client without admission control |
+
+## Contradictions within the manual
+
+The same review found fourteen. These states come from reading today's pages.
+
+| Subject | State |
+|---|---|
+| An answer never changes, but a plain rollback changes it | A [known issue](bug-known-plain-rollback.md), which the guarantees name |
+| `UNKNOWN` always has a handle, or usually | [Narrowed](bug-unknown-without-handle.md); the rest is a known issue |
+| The time limits on saturated controllers | A [known issue](bug-election-collapse.md). The README names the failed runs |
+| The assumptions about delayed Kafka requests | A known issue, which the guarantees name |
+| A dead producer's pending offsets | The stronger statement holds: about 2 s |
+| A refusal is immediate, but the checks allowed more | Both checks start at 2.4 s. They allow 1 s and 0.5 s for the recorder's own pauses |
+| A damaged write-ahead log or checkpoint | The stronger statement holds: the node rejoins |
+| `OUT_OF_ORDER_SEQUENCE_NUMBER` from a deposed leader | [Fixed](bug-deposed-leader-refuses-valid-batch.md) |
+| An old disk needs a witness; 200 ms for a paused node | The weaker statements hold, and the other pages now give or link the conditions |
+| Three times for a stalled disk; connections to controllers; librdkafka at cluster version 1; `commit.timeout.ms=9500` | Omissions, which the pages now fill in |
