@@ -5,6 +5,7 @@ import static io.verdict.spring.ClusterFailures.isClusterFailure;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -16,6 +17,7 @@ import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.FailedBatchProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.listener.SeekUtils;
 import org.springframework.kafka.support.TopicPartitionOffset;
 import org.springframework.util.backoff.FixedBackOff;
 
@@ -26,9 +28,11 @@ import org.springframework.util.backoff.FixedBackOff;
  */
 public final class VerdictErrorHandler implements CommonErrorHandler {
   private final CommonErrorHandler delegate;
+  private final boolean isContainerTransactional;
   private final BatchProcessor batchProcessor = new BatchProcessor();
 
-  private VerdictErrorHandler(CommonErrorHandler delegate) {
+  private VerdictErrorHandler(CommonErrorHandler delegate, boolean isContainerTransactional) {
+    this.isContainerTransactional = isContainerTransactional;
     this.delegate = delegate;
   }
 
@@ -39,7 +43,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       handler = new DefaultErrorHandler(); // As the container would choose when it starts.
     }
     if (handler != null && !(handler instanceof VerdictErrorHandler)) {
-      container.setCommonErrorHandler(new VerdictErrorHandler(handler));
+      container.setCommonErrorHandler(new VerdictErrorHandler(handler, isTransactional(container)));
     }
   }
 
@@ -65,7 +69,20 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     if (isClusterFailure(failure)) {
       throw redeliverRecords(failure, records, consumer, container);
     }
-    delegate.handleRemaining(failure, records, consumer, container);
+    if (delegate.seeksAfterHandling() || failure instanceof CommitFailedException) {
+      delegate.handleRemaining(failure, records, consumer, container);
+    } else {
+      SeekUtils.seekOrRecover(
+          failure,
+          records,
+          consumer,
+          container,
+          false,
+          (record, exception, sameContainer, sameConsumer) ->
+              delegate.handleOne(exception, record, consumer, container),
+          ClusterFailures.LOGGER,
+          KafkaException.Level.ERROR);
+    }
   }
 
   @Override
@@ -107,9 +124,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     delegate.handleOtherException(failure, consumer, container, batchListener);
   }
 
+  /** A rollback seeks, so records that the container also retained would be processed twice. */
   @Override
   public boolean seeksAfterHandling() {
-    return delegate.seeksAfterHandling();
+    return isContainerTransactional || delegate.seeksAfterHandling();
   }
 
   @Override

@@ -8,10 +8,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,8 @@ import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.mock.MockConsumerFactory;
+import org.springframework.kafka.mock.MockProducerFactory;
+import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.transaction.CannotCreateTransactionException;
 
 /** Runs a listener container over three records, of which the second fails twelve times. */
@@ -40,6 +44,7 @@ class ListenerErrorHandlerTest {
   private final List<Long> recoveredOffsets = new CopyOnWriteArrayList<>();
   private final DefaultErrorHandler recoveringHandler =
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
+  private volatile boolean isFailing;
 
   @EnableKafka
   public static class RecordListener {
@@ -94,6 +99,51 @@ class ListenerErrorHandlerTest {
     assertThat(recoveredOffsets).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void processesEachRecordOnceInTheContainersTransactions(boolean seeksAfterError)
+      throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> isFailing);
+    runListener(RecordListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+    assertThat(recoveredOffsets).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversARecordInTheContainersTransactions(boolean seeksAfterError)
+      throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> false);
+    runListener(RecordListener.class, new IllegalStateException(), () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(recoveredOffsets).containsExactly(1L);
+  }
+
+  private void enableTransactions(boolean seeksAfterError, BooleanSupplier isAborted) {
+    recoveringHandler.setSeekAfterError(seeksAfterError);
+    factory.setCommonErrorHandler(recoveringHandler);
+    var producers =
+        new MockProducerFactory<Object, Object>(
+            (isTransactional, transactionalId) -> {
+              var producer =
+                  new MockProducer<Object, Object>() {
+                    @Override
+                    public void commitTransaction() {
+                      if (isAborted.getAsBoolean()) {
+                        throw abort;
+                      }
+                      super.commitTransaction();
+                    }
+                  };
+              producer.initTransactions();
+              return producer;
+            },
+            "checkout");
+    factory
+        .getContainerProperties()
+        .setKafkaAwareTransactionManager(new KafkaTransactionManager<>(producers));
+  }
+
   @Test
   void wrapsTheHandlerOfALaterCustomizer() throws InterruptedException {
     runListener(
@@ -145,15 +195,13 @@ class ListenerErrorHandlerTest {
     CountDownLatch lastRecord = new CountDownLatch(1);
     Consumer<Long> processor =
         offset -> {
-          if (offset == 1 && failureCount.incrementAndGet() <= 12) {
+          isFailing = offset == 1 && failureCount.incrementAndGet() <= 12;
+          if (isFailing) {
             throw failure;
           }
           processedOffsets.add(offset);
-          if (offset == 2) {
-            lastRecord.countDown();
-          }
         };
-    factory.setConsumerFactory(new MockConsumerFactory<>(ListenerErrorHandlerTest::createConsumer));
+    factory.setConsumerFactory(new MockConsumerFactory<>(() -> createConsumer(lastRecord)));
     try (var context = new AnnotationConfigApplicationContext()) {
       context.register(VerdictAutoConfiguration.class);
       context.registerBean(
@@ -168,14 +216,18 @@ class ListenerErrorHandlerTest {
   }
 
   /** A {@link MockConsumer} discards what it has returned, so each poll adds the records again. */
-  private static MockConsumer<Object, Object> createConsumer() {
+  private static MockConsumer<Object, Object> createConsumer(CountDownLatch lastRecord) {
     return new MockConsumer<>("earliest") {
       @Override
       public synchronized ConsumerRecords<Object, Object> poll(Duration timeout) {
         for (int offset = 0; offset < 3 && paused().isEmpty(); offset++) {
           addRecord(new ConsumerRecord<>("orders", 0, offset, "key", "value"));
         }
-        return super.poll(timeout);
+        ConsumerRecords<Object, Object> records = super.poll(timeout);
+        if (records.isEmpty() && paused().isEmpty()) {
+          lastRecord.countDown();
+        }
+        return records;
       }
     };
   }
