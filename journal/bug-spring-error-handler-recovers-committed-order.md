@@ -4,5 +4,4 @@
 - **Showed:** while the output partition was offline for 15 s, a `DefaultErrorHandler` passed an order to its recoverer. The order was redelivered anyway, and committed.
 - **Cause:** an error handler runs before the rollback processor, and counted the aborts.
 - **Fix:** [the same wrapper](bug-spring-annotated-listener-skips-records.md).
-  A batch handler that is already repeating a batch in memory, after the listener's own exception, still counts every failure of those repetitions.
 - **Test:** `ListenerErrorHandlerTest.recoversNoRecordDuringAnOutage`.

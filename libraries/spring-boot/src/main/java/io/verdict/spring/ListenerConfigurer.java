@@ -1,7 +1,8 @@
 package io.verdict.spring;
 
+import java.util.Collection;
 import org.springframework.beans.DirectFieldAccessor;
-import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
@@ -12,30 +13,29 @@ import org.springframework.kafka.listener.MessageListenerContainer;
 
 /** Keeps the application's listener containers from skipping records during an outage. */
 final class ListenerConfigurer implements BeanPostProcessor, SmartLifecycle {
-  private final ObjectProvider<KafkaListenerEndpointRegistry> registries;
+  private final ListableBeanFactory beans;
 
-  ListenerConfigurer(ObjectProvider<KafkaListenerEndpointRegistry> registries) {
-    this.registries = registries;
+  ListenerConfigurer(ListableBeanFactory beans) {
+    this.beans = beans;
   }
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     if (bean instanceof AbstractKafkaListenerContainerFactory<?, ?, ?> factory) {
       configureFactory(factory);
+    } else if (bean instanceof MessageListenerContainer container) {
+      configureContainer(container);
     }
     return bean;
   }
 
-  /** Covers container beans, and factories whose customizer another bean has replaced. */
+  /** Covers containers and factories that another bean has reconfigured. */
   @Override
   public void start() {
-    for (KafkaListenerEndpointRegistry registry : registries) {
-      for (MessageListenerContainer container : registry.getAllListenerContainers()) {
-        if (container instanceof AbstractMessageListenerContainer<?, ?> configurable) {
-          VerdictErrorHandler.installHandler(configurable);
-        }
-      }
+    for (var registry : listSingletons(KafkaListenerEndpointRegistry.class)) {
+      registry.getListenerContainers().forEach(ListenerConfigurer::configureContainer);
     }
+    listSingletons(MessageListenerContainer.class).forEach(ListenerConfigurer::configureContainer);
   }
 
   @Override
@@ -52,6 +52,20 @@ final class ListenerConfigurer implements BeanPostProcessor, SmartLifecycle {
     return Integer.MIN_VALUE;
   }
 
+  private <T> Collection<T> listSingletons(Class<T> type) {
+    return beans
+        .getBeansOfType(type, /* includeNonSingletons= */ false, /* allowEagerInit= */ false)
+        .values();
+  }
+
+  private static void configureContainer(MessageListenerContainer container) {
+    // Without a listener, the application has yet to configure the container.
+    if (container instanceof AbstractMessageListenerContainer<?, ?> configurable
+        && container.getContainerProperties().getMessageListener() != null) {
+      VerdictErrorHandler.installHandler(configurable);
+    }
+  }
+
   private static <C extends AbstractMessageListenerContainer<K, V>, K, V> void configureFactory(
       AbstractKafkaListenerContainerFactory<C, K, V> factory) {
     DirectFieldAccessor fields = new DirectFieldAccessor(factory);
@@ -65,10 +79,7 @@ final class ListenerConfigurer implements BeanPostProcessor, SmartLifecycle {
           if (customizer != null) {
             customizer.configure(container);
           }
-          // Without a listener, the application has yet to configure the container.
-          if (container.getContainerProperties().getMessageListener() != null) {
-            VerdictErrorHandler.installHandler(container);
-          }
+          configureContainer(container);
         });
   }
 }

@@ -9,6 +9,7 @@ import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.client.metrics.MeteredProducer;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -18,7 +19,6 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Lazy;
-import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.ProducerFactory;
 
@@ -52,9 +52,8 @@ public class VerdictAutoConfiguration {
 
   /** A bean would reach only the container factories that Spring Boot configures. */
   @Bean
-  static ListenerConfigurer createVerdictRollbackPostProcessor(
-      ObjectProvider<KafkaListenerEndpointRegistry> registries) {
-    return new ListenerConfigurer(registries);
+  static ListenerConfigurer createVerdictRollbackPostProcessor(ListableBeanFactory beans) {
+    return new ListenerConfigurer(beans);
   }
 
   @Bean("verdictProducer")

@@ -2,9 +2,12 @@ package io.verdict.spring;
 
 import static io.verdict.spring.ClusterFailures.isClusterFailure;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -12,6 +15,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.DefaultErrorHandler;
@@ -93,8 +97,12 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       MessageListenerContainer container,
       Runnable invokeListener) {
     if (!isClusterFailure(failure)) {
-      delegate.handleBatch(failure, records, consumer, container, invokeListener);
-    } else if (isTransactional(container)) {
+      try {
+        delegate.handleBatch(failure, records, consumer, container, guardListener(invokeListener));
+      } catch (RetryAbandonment abandonment) {
+        handleBatch(abandonment.failure, records, consumer, container, invokeListener);
+      }
+    } else if (isTransactional(container) || isRecordNamedInsideTransaction(failure)) {
       throw redeliverRecords(failure, records, consumer, container);
     } else {
       batchProcessor.redeliverFromFailedRecord(failure, records, consumer, container);
@@ -108,11 +116,17 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       Consumer<?, ?> consumer,
       MessageListenerContainer container,
       Runnable invokeListener) {
-    return isClusterFailure(failure)
-        ? CommonErrorHandler.super.handleBatchAndReturnRemaining(
-            failure, records, consumer, container, invokeListener)
-        : delegate.handleBatchAndReturnRemaining(
-            failure, records, consumer, container, invokeListener);
+    if (isClusterFailure(failure)) {
+      handleBatch(failure, records, consumer, container, invokeListener);
+      return ConsumerRecords.empty();
+    }
+    try {
+      return delegate.handleBatchAndReturnRemaining(
+          failure, records, consumer, container, guardListener(invokeListener));
+    } catch (RetryAbandonment abandonment) {
+      return handleBatchAndReturnRemaining(
+          abandonment.failure, records, consumer, container, invokeListener);
+    }
   }
 
   @Override
@@ -180,6 +194,48 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
         "The cluster refused or aborted a transaction, so its input is redelivered",
         KafkaException.Level.WARN,
         failure);
+  }
+
+  /**
+   * Returns whether the listener named its failed record from within a transaction, whose rollback
+   * has undone the earlier records too. That transaction has ended, so only the stack trace shows
+   * it.
+   */
+  private static boolean isRecordNamedInsideTransaction(Exception failure) {
+    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .filter(BatchListenerFailedException.class::isInstance)
+        .flatMap(cause -> Arrays.stream(cause.getStackTrace()))
+        .anyMatch(
+            frame ->
+                frame.getClassName().startsWith("org.springframework.transaction.")
+                    || frame.getMethodName().equals("executeInTransaction"));
+  }
+
+  private static Runnable guardListener(Runnable invokeListener) {
+    return () -> {
+      try {
+        invokeListener.run();
+      } catch (RuntimeException failure) {
+        if (isClusterFailure(failure)) {
+          throw new RetryAbandonment(failure);
+        }
+        throw failure;
+      }
+    };
+  }
+
+  /**
+   * Ends the delegate's repetitions of a batch, which count every {@link Exception} as an attempt.
+   */
+  private static final class RetryAbandonment extends Error {
+    private static final long serialVersionUID = 1;
+
+    private final RuntimeException failure;
+
+    RetryAbandonment(RuntimeException failure) {
+      super(failure);
+      this.failure = failure;
+    }
   }
 
   /** Does not repeat the records before the one that a listener's exception names, if any. */

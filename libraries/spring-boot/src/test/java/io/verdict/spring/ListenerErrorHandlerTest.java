@@ -27,12 +27,15 @@ import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.PartitionOffset;
 import org.springframework.kafka.annotation.TopicPartition;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
+import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.listener.BatchListenerFailedException;
+import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.mock.MockConsumerFactory;
 import org.springframework.kafka.mock.MockProducerFactory;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.transaction.CannotCreateTransactionException;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Runs a listener container over three records, of which the second fails twelve times. */
 class ListenerErrorHandlerTest {
@@ -45,6 +48,7 @@ class ListenerErrorHandlerTest {
   private final DefaultErrorHandler recoveringHandler =
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
   private volatile boolean isFailing;
+  private boolean isFirstFailureOwn;
 
   @EnableKafka
   public static class RecordListener {
@@ -187,6 +191,47 @@ class ListenerErrorHandlerTest {
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
   }
 
+  @Test
+  void redeliversAWholeBatchThatFailedInsideOneTransaction() throws InterruptedException {
+    var producer = new MockProducer<Object, Object>();
+    producer.initTransactions();
+    var manager =
+        new KafkaTransactionManager<>(
+            new MockProducerFactory<>((isTransactional, id) -> producer, "checkout"));
+    RuntimeException failure =
+        new TransactionTemplate(manager)
+            .execute(
+                status ->
+                    new BatchListenerFailedException(
+                        "Failed", abort, new ConsumerRecord<>("orders", 0, 1, "key", "value")));
+    runListener(BatchListener.class, failure, () -> {});
+    assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversNoBatchIfAnOutageFollowsItsOwnFailure(boolean seeksAfterError)
+      throws InterruptedException {
+    recoveringHandler.setSeekAfterError(seeksAfterError);
+    factory.setCommonErrorHandler(recoveringHandler);
+    isFirstFailureOwn = true;
+    runListener(BatchListener.class, abort, () -> {});
+    assertThat(processedOffsets).endsWith(0L, 1L, 2L);
+    assertThat(recoveredOffsets).isEmpty();
+  }
+
+  @Test
+  void createsNoPrototypeContainer() {
+    try (var context = new AnnotationConfigApplicationContext()) {
+      context.register(VerdictAutoConfiguration.class, KafkaListenerEndpointRegistry.class);
+      // No bean provides its constructor's arguments.
+      context.registerBean(
+          ConcurrentMessageListenerContainer.class, definition -> definition.setScope("prototype"));
+      context.refresh();
+      assertThat(context.isRunning()).isTrue();
+    }
+  }
+
   /** {@code laterBean} is initialized after the factory, and before the listener. */
   private void runListener(
       Class<?> listenerClass, RuntimeException failure, InitializingBean laterBean)
@@ -197,7 +242,9 @@ class ListenerErrorHandlerTest {
         offset -> {
           isFailing = offset == 1 && failureCount.incrementAndGet() <= 12;
           if (isFailing) {
-            throw failure;
+            throw isFirstFailureOwn && failureCount.get() == 1
+                ? new IllegalStateException()
+                : failure;
           }
           processedOffsets.add(offset);
         };
