@@ -150,7 +150,7 @@ final class RecoverCommand implements Callable<Integer> {
   private static String describeLogState(RecoveryProcedure.LogState state) {
     return switch (state) {
       case COMPLETE -> "";
-      case INCOMPLETE -> ", but lacks compacted records, so keys of any age may be lost";
+      case INCOMPLETE -> ", but may lack compacted records, so keys of any age may be lost";
       case SUPERSEDED ->
           ", but lacks compacted records that another node has, so it moves its log to suspect-group-*";
     };

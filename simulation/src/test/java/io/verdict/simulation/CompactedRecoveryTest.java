@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,33 @@ class CompactedRecoveryTest {
         .containsExactly(groupId);
   }
 
+  @Test
+  void keepsTheLatestSurvivorWhoseOldRecordsExpiredBeforeTheTopicWasCompacted() throws IOException {
+    scenario.performOperation(new CreateTopic("table", 1, 5, Map.of()));
+    groupId = requireNonNull(scenario.cluster.getMetadata().getTopic("table")).groupIds()[0];
+    List<SimulatedNode> hosts = scenario.cluster.getHosts(groupId);
+    commitRecord("expired", "value");
+    scenario.runFor(Duration.ofSeconds(40));
+    hosts.get(4).killProcess();
+    configureTopic("retention.ms", "1000");
+    scenario.runFor(Duration.ofSeconds(60));
+    configureTopic("retention.ms", "-1");
+    commitRecord("latest", "value");
+    scenario.runFor(Duration.ofSeconds(40));
+    assertThat(requireNonNull(hosts.get(3).findPartition(groupId)).getLogStartOffset())
+        .isPositive();
+    hosts.get(3).killProcess();
+    configureTopic("cleanup.policy", "compact");
+
+    recoverWithout(hosts.subList(0, 3));
+
+    assertThat(readKeys()).containsExactly("latest");
+  }
+
+  private void configureTopic(String key, String value) {
+    clients.waitFor(clients.admin.configureTopicAsync("table", Map.of(key, value), List.of()));
+  }
+
   private List<SimulatedNode> createTopic(int replicationFactor, int passCount) {
     scenario.performOperation(
         new CreateTopic(
@@ -96,8 +124,7 @@ class CompactedRecoveryTest {
   }
 
   private void compactTopic() {
-    clients.waitFor(
-        clients.admin.configureTopicAsync("table", Map.of("segment.ms", "1000"), List.of()));
+    configureTopic("segment.ms", "1000");
     scenario.runFor(Duration.ofSeconds(60));
   }
 

@@ -35,7 +35,7 @@ class OffsetQueryTest {
   private static final TopicPartition PARTITION = new TopicPartition(Topics.PERMANENT.get(0), 0);
 
   private final Scenario scenario = Scenario.startCluster(3, 3, 3);
-  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+  private BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
   private int groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
 
   @Test
@@ -82,6 +82,10 @@ class OffsetQueryTest {
     assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
         .isPositive()
         .isEqualTo(findOffset(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED));
+
+    client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
+        .isZero();
   }
 
   @Test

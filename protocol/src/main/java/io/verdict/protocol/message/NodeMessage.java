@@ -107,8 +107,8 @@ public sealed interface NodeMessage extends Message {
    * @param generation differs from that of a replica that this directory has deleted
    * @param voter whether it is a voter of the latest membership in its log
    * @param memberIds the nodes of that membership
-   * @param incomplete whether it has a snapshot without all of the compacted records before it
-   * @param firstMissingOffset the offset below which it has every retained record
+   * @param incomplete whether it may have a snapshot without all of the compacted records before it
+   * @param firstMissingOffset the offset below which it has every retained record, or -1 if unknown
    */
   record StoredReplica(
       int groupId,

@@ -97,7 +97,25 @@ public final class Partition {
 
   /** See {@link StateMachine#findMissingOffset}. */
   long findMissingOffset() {
-    // After a restart, the entries that complete this replica may not be applied yet.
+    return findMissingOffsetIn(replayUnappliedEntries().compactedLog());
+  }
+
+  /** See {@link StateMachine#findCompleteEndOffset}. */
+  private long findCompleteEndOffset() {
+    LoggedState logged = replayUnappliedEntries();
+    long missingOffset = findMissingOffsetIn(logged.compactedLog());
+    if (missingOffset < 0) {
+      return logged.endOffset();
+    }
+    // Without a chunk, retention may have deleted that range before the topic was compacted.
+    return logged.compactedLog().hasChunks() ? missingOffset : -1;
+  }
+
+  private record LoggedState(CompactedLog compactedLog, long endOffset) {}
+
+  /** After a restart, the entries that complete this replica may not be applied yet. */
+  private LoggedState replayUnappliedEntries() {
+    long endOffset = state.getNextOffset();
     CompactedLog log = new CompactedLog(state.compactedLog.toStoredForm(), 0);
     for (long index = replica.getAppliedIndex() + 1; index <= replica.getLastIndex(); index++) {
       LogEntry entry = Objects.requireNonNull(replica.getLogReader().getCachedEntry(index));
@@ -108,9 +126,15 @@ public final class Partition {
         } else if (control instanceof ControlEntry.DeleteRecords deletion) {
           log.applyDeletion(deletion, 0);
         }
+      } else if (entry.type() == LogEntry.Type.COMMAND) {
+        endOffset = Math.max(endOffset, new WriteEntry(entry.payload()).getEndOffset());
       }
     }
     log.applyDeletion(new ControlEntry.DeleteRecords(retention.getLeaderStartOffset(), 0), 0);
+    return new LoggedState(log, endOffset);
+  }
+
+  private long findMissingOffsetIn(CompactedLog log) {
     TopicConfig config = context.findTopicConfig(getGroupId());
     if (!log.hasChunks() && (isInternal || config == null || !config.isCompacted())) {
       return -1; // Retention deletes segments without an entry.
@@ -501,6 +525,11 @@ public final class Partition {
     @Override
     public long getStartOffset() {
       return retention.getDeletedEndOffset();
+    }
+
+    @Override
+    public long findCompleteEndOffset() {
+      return Partition.this.findCompleteEndOffset();
     }
 
     @Override

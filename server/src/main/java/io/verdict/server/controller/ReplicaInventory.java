@@ -75,6 +75,7 @@ public final class ReplicaInventory {
     long maxOffset =
         survivors.stream().mapToLong(StoredReplica::firstMissingOffset).max().orElse(0);
     return survivors.stream()
+        .filter(replica -> replica.firstMissingOffset() >= 0)
         .filter(replica -> replica.incomplete() && replica.firstMissingOffset() < maxOffset)
         .toList();
   }

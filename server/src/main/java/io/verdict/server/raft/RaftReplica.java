@@ -319,7 +319,7 @@ final class RaftReplica implements Replica, GroupLog.Owner {
         membership.voters().contains(getMember()),
         Arrays.stream(membership.getNodeIds()).distinct().boxed().toList(),
         missingOffset >= 0,
-        missingOffset >= 0 ? missingOffset : replicaLog.getStateMachine().getNextOffset());
+        replicaLog.getStateMachine().findCompleteEndOffset());
   }
 
   /** Removes voters without their consent. The survivors' best log then wins as usual. */

@@ -67,6 +67,13 @@ public interface StateMachine {
     return 0;
   }
 
+  /**
+   * Returns the offset below which this log has every retained record, or -1 if that is unknown.
+   */
+  default long findCompleteEndOffset() {
+    return getNextOffset();
+  }
+
   /** Returns the offset of the next record, for logs that consumers read by offset. */
   default long getNextOffset() {
     return 0;
