@@ -258,6 +258,14 @@ class RegisteredTransactionTest {
   }
 
   @Test
+  @ExpectedToFail("flink-taskmanager-exits-on-refusal: no request identifies Flink's writer")
+  void flinkWriterRetriesWithoutAQuorum() {
+    client = new BlockingKafkaClient(scenario, /* isJava= */ true, "producer-sink-0-1");
+
+    assertThat(sendBatchWithoutQuorum()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
   void offsetsWithoutRecordsOutlastAnOutage() {
     assertThat(commitTransaction()).isEqualTo(Errors.NONE);
     producer = client.initializeProducer(TRANSACTIONAL_ID);

@@ -179,6 +179,17 @@ class TransactionV1Test {
   }
 
   @Test
+  void abortOfAnUnwrittenTransactionSucceedsOnANewConnectionWithFullControllers() {
+    scenario.cluster.controllers.forEach(node -> node.disk.limitUsableBytes(64 << 20));
+    scenario.runFor(ofSeconds(3));
+    assertThat(callCoordinator(epoch.createAddPartition(PARTITION))).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(nextSequence)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+    client.connections.closeConnections();
+
+    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
   void abortFailsAfterADelayedRepetitionOfAnAddAndACommitWithALostResponse() {
     client.connections.closeConnections();
     AtomicInteger addCount = new AtomicInteger();

@@ -144,6 +144,16 @@ final class CompactedLog {
   }
 
   /**
+   * Returns whether the offsets that the entries up to {@code index} serve precede those of all
+   * later entries. Their original writes end at {@code writeEndOffset}.
+   */
+  boolean isOffsetPrefix(long index, long writeEndOffset) {
+    return getChunks().stream()
+        .dropWhile(chunk -> chunk.index() <= index)
+        .allMatch(chunk -> chunk.index() > index && writeEndOffset <= endOffset);
+  }
+
+  /**
    * Returns the first offsets that no entry after {@code baseIndex} serves, or null. The original
    * writes in those entries start at {@code firstWriteOffset}.
    */

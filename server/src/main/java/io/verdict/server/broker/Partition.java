@@ -524,6 +524,7 @@ public final class Partition {
 
     @Override
     public long getStartOffset() {
+      retention.recordFollowerQuery();
       return retention.getDeletedEndOffset();
     }
 

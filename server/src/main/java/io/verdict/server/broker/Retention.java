@@ -34,6 +34,9 @@ final class Retention {
   /** The start offset that a leader last reported, while this replica's disk was full. */
   private long leaderStartOffset;
 
+  /** Whether a follower has asked for the start offset since the last retention check. */
+  private boolean hasFollowerQuery;
+
   Retention(
       BrokerContext context, Partition partition, Replica replica, SegmentHeads segmentHeads) {
     this.context = context;
@@ -53,6 +56,10 @@ final class Retention {
   long getDeletedEndOffset() {
     CompactedLog compactedLog = partition.getState().compactedLog;
     return compactedLog.hasChunks() ? compactedLog.getStartOffset() : getLogStartOffset();
+  }
+
+  void recordFollowerQuery() {
+    hasFollowerQuery = true;
   }
 
   long getLeaderStartOffset() {
@@ -80,6 +87,9 @@ final class Retention {
     segmentHeads.trimCache(segments.get(0).baseIndex());
     loadLogStartOffset();
     boolean isRollDue = isRollDue(segments, nowMillis, config);
+    // A full follower that lacks a marker frees its log only by a snapshot from a later segment.
+    boolean needsSpace = replica.isDiskFull() || hasFollowerQuery;
+    hasFollowerQuery = false;
     readHead(
         segments.get(segments.size() - 1),
         head -> {
@@ -88,7 +98,7 @@ final class Retention {
           boolean hasWrites = head.baseOffset() < state.getNextOffset();
           boolean hasChunks = head.appendedChunkBytes() < state.compactedLog.getAppendedBytes();
           if ((isRollDue && hasWrites)
-              || (mustFreeLastSegment(config) && (hasWrites || hasChunks))) {
+              || (needsSpace && isLastSegmentObsolete(config) && (hasWrites || hasChunks))) {
             replica.getLogReader().rollSegment();
           }
         });
@@ -131,12 +141,10 @@ final class Retention {
     }
   }
 
-  /** On a full disk, no write ends a segment whose records are all deleted or in excess. */
-  private boolean mustFreeLastSegment(TopicConfig config) {
-    return replica.isDiskFull()
-        && (config.reachesRetentionSize(0)
-            || Math.max(getLogStartOffset(), leaderStartOffset)
-                >= partition.getState().getNextOffset());
+  /** Returns whether all records are deleted or in excess, so that a roll would free space. */
+  private boolean isLastSegmentObsolete(TopicConfig config) {
+    return config.reachesRetentionSize(0)
+        || Math.max(getLogStartOffset(), leaderStartOffset) >= partition.getState().getNextOffset();
   }
 
   /** {@code sizes} has the bytes of each segment that count toward the retention size. */
@@ -245,8 +253,11 @@ final class Retention {
                 || compactedLog.hasChunkThrough(firstRetained.baseIndex(), startOffset)) {
               return;
             }
-            advanceFirstWriteOffset(head.baseOffset());
-            replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
+            // After a recovery, a chunk below deleted records would serve overwritten values.
+            if (compactedLog.isOffsetPrefix(firstRetained.baseIndex(), head.baseOffset())) {
+              advanceFirstWriteOffset(head.baseOffset());
+              replica.getLogReader().deleteSegmentsThrough(firstRetained.baseIndex());
+            }
           }
           deleteSegments(segments, index + 1, lastIndex, startOffset);
         });

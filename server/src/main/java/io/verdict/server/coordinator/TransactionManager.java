@@ -207,7 +207,12 @@ final class TransactionManager {
         log.getWaitingTaskCount() < maxPendingRequests
             ? log.getAdmissionError()
             : ErrorCode.OVERLOADED;
-    if (error != ErrorCode.NONE) {
+    // An abort may need this record, which like the abort is logged once per transaction.
+    boolean usesReserve =
+        error == ErrorCode.DISK_FULL
+            && record instanceof StateRecord.RegisterTransaction register
+            && register.registration().hasBegun();
+    if (error != ErrorCode.NONE && !usesReserve) {
       responder.sendUndecided(request, error);
       return;
     }

@@ -62,7 +62,10 @@ public interface StateMachine {
     return -1;
   }
 
-  /** Returns the offset below which all records are deleted, and not merely compacted. */
+  /**
+   * Returns the offset below which all records are deleted, and not merely compacted. Only a
+   * follower that needs space asks for it.
+   */
   default long getStartOffset() {
     return 0;
   }

@@ -358,6 +358,46 @@ class CompactionTest {
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
   }
 
+  /** A recovery from that follower would serve the chunk's overwritten value as the latest. */
+  @Test
+  void fullFollowerDeletesNoWriteAboveAChunkThatItKeeps() {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("min.compaction.lag.ms", "60000");
+    topic.appendRecords("a=old");
+    cluster.runForMillis(50_000);
+    topic.appendRecords("a=new");
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    topic.appendRecords("b=1");
+    cluster.nodes.get(2).disk.limitUsableBytes(64 << 20);
+    topic.runCompaction();
+    assertThat(topic.getCompactedLog().getEndOffset()).isEqualTo(1);
+
+    topic.deleteRecords(2);
+    topic.runCompaction();
+    assertThat(cluster.nodes.get(2).findPartition().getFirstWriteOffset()).isEqualTo(1);
+    topic.deleteRecords(3);
+    topic.runCompaction();
+    assertThat(cluster.nodes.get(2).findPartition().getFirstWriteOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void fullFollowerFreesAnActiveSegmentWithoutItsLastMarker() {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("cleanup.policy", "delete");
+    topic.configureTopic("segment.ms", "3600000");
+    Write write =
+        topic.beginTransaction(new ScriptedProducer(cluster, 70, 0), "a=" + "x".repeat(200_000));
+    cluster.nodes.get(2).disk.limitUsableBytes(64 << 20);
+    cluster.runForMillis(2_000);
+    cluster.shard.pushOutcome(write.transactionId(), true);
+
+    topic.configureTopic("retention.bytes", "0");
+    cluster.runForMillis(45_000);
+
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+  }
+
   private void assertFullFollowerDeletes(String policy) {
     cluster.restartWithProductionStorage();
     topic.configureTopic("cleanup.policy", policy);
