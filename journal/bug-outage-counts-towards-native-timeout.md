@@ -11,3 +11,4 @@
 - **Limits:** those of stock transactions. An outage also counts while a flush or a commit call waits: nothing else ends a flush, and promise 1 bounds a commit.
   A producer cannot tell its own isolation from an outage, so that extends a transaction without flushed records. Released clients keep their fixed deadline.
 - **Tests:** `NativeTransactionTimeoutTest`. The independent check's `EXPIRED_COMMIT` required the old behaviour; it now subtracts the declared outages, and nothing else.
+  An independent reviewer judged that weaker: a declared outage includes time with a quorum, in which a late commit goes unnoticed. No stricter form has been built.

@@ -227,6 +227,34 @@ class FullDiskTest {
   }
 
   @Test
+  void drainOfAFailedDestinationReturnsItsMovesToTheFullSource() {
+    Scenario larger = Scenario.startCluster(3, 4, 3);
+    int sourceId = larger.cluster.brokers.get(0).getNodeId();
+    SimulatedNode destination = larger.cluster.brokers.get(3);
+    int destinationId = destination.getNodeId();
+    larger.performOperation(new AdminOperation.DrainBroker(destinationId, /* draining= */ true));
+    larger.runFor(Duration.ofSeconds(30));
+    larger.performOperation(new AdminOperation.DrainBroker(destinationId, /* draining= */ false));
+    fillDisks(larger.cluster.brokers.subList(0, 1));
+    larger.runFor(Duration.ofSeconds(5));
+    larger.performOperation(new AdminOperation.DrainBroker(sourceId, /* draining= */ true));
+    larger.waitUntil(
+        Duration.ofSeconds(10),
+        () ->
+            larger.cluster.getMetadata().getPartitions().stream()
+                .anyMatch(partition -> partition.isReassigning()));
+    destination.killProcess();
+
+    larger.performOperation(new AdminOperation.DrainBroker(sourceId, /* draining= */ false));
+    larger.performOperation(new AdminOperation.DrainBroker(destinationId, /* draining= */ true));
+    larger.runFor(Duration.ofMinutes(1));
+
+    assertThat(larger.cluster.getMetadata().getPartitions())
+        .allSatisfy(
+            partition -> assertThat(partition.replicaNodeIds()).doesNotContain(destinationId));
+  }
+
+  @Test
   void rebalanceAvoidsAFullBroker() {
     Scenario larger = Scenario.startCluster(3, 6, 3);
     SimulatedNode emptied = larger.cluster.brokers.get(0);

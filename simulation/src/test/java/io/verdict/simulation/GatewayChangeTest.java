@@ -75,6 +75,36 @@ class GatewayChangeTest {
     assertDelayedCommitAborts(/* pauses= */ false);
   }
 
+  @Test
+  void delayedCommitAbortsAfterAnOpenThatWaitedForAQuorum() {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    SimulatedProcess process = scenario.context.simulator.startProcess("crashing", 1);
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    Map<String, Object> config = scenario.cluster.createClientConfig();
+    config.put("transaction.timeout.ms", 5_000);
+    config.put("max.block.ms", 60_000);
+    scenario
+        .cluster
+        .controllers
+        .subList(0, 2)
+        .forEach(node -> node.getProcess().pauseFor(ofSeconds(25)));
+    var opening =
+        VerdictProducer.openAsync(
+            config, new StringSerializer(), new StringSerializer(), process.getLoops().get(0));
+    scenario.runFor(ofSeconds(30));
+    VerdictProducer<String, String> producer = clients.waitFor(opening);
+    Transaction delayed = producer.beginTransaction();
+    scenario.network.setSendDelay("crashing", ofSeconds(22));
+    var unused = producer.commitTransactionAsync(delayed);
+    scenario.runFor(ofMillis(5));
+    process.kill();
+
+    scenario.runFor(ofSeconds(40));
+
+    assertThat(clients.resolveHandle(delayed.getHandle())).isInstanceOf(Aborted.class);
+  }
+
   private void assertDelayedCommitAborts(boolean pauses) {
     Scenario scenario = Scenario.startCluster(3, 6, 1);
     scenario.simulation.setInterceptor(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.kafka.annotation.EnableKafka;
@@ -85,6 +87,34 @@ class ListenerErrorHandlerTest {
     public void processRecords(ConsumerRecords<?, ?> records) {
       records.forEach(record -> processor.accept(record.offset()));
     }
+  }
+
+  @EnableKafka
+  public static class FutureListener {
+    final Consumer<Long> processor;
+
+    FutureListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public CompletableFuture<Void> processRecord(ConsumerRecord<?, ?> record) {
+      return CompletableFuture.runAsync(() -> processor.accept(record.offset()), Runnable::run)
+          // The send of an aborted transaction is still incomplete when the listener returns.
+          .exceptionallyCompose(failure -> new CompletableFuture<>());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The container stays paused for the acknowledgment of the rolled-back record")
+  void redeliversToAListenerThatReturnsAFuture() throws InterruptedException {
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    runListener(FutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
   }
 
   @Test
@@ -258,7 +288,9 @@ class ListenerErrorHandlerTest {
       context.registerBean(InitializingBean.class, () -> laterBean);
       context.registerBean(listenerClass, processor);
       context.refresh();
-      assertThat(lastRecord.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(lastRecord.await(1, TimeUnit.MINUTES))
+          .as("End after offsets %s", processedOffsets)
+          .isTrue();
     }
   }
 

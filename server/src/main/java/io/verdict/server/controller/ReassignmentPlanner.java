@@ -109,7 +109,8 @@ final class ReassignmentPlanner {
       // redirected.
       boolean mayStart = startedCount < availableCount && states.isServing(partition);
       if (partition.isReassigning() || mayStart) {
-        int[] targetNodeIds = layout.replaceDrainingBrokers(partition.targetNodeIds());
+        int[] targetNodeIds =
+            layout.replaceDrainingBrokers(partition.targetNodeIds(), partition.replicaNodeIds());
         if (!Arrays.equals(targetNodeIds, partition.targetNodeIds())) {
           setTargets(changes, partition, targetNodeIds);
           startedCount++;

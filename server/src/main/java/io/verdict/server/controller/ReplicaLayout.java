@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,28 +46,37 @@ final class ReplicaLayout {
 
   /**
    * Returns {@code nodeIds} with each draining broker replaced, if there is a broker to take over.
+   * A full broker can, if it is among {@code currentNodeIds}, which have a replica already.
    */
-  int[] replaceDrainingBrokers(int[] nodeIds) {
+  int[] replaceDrainingBrokers(int[] nodeIds, int... currentNodeIds) {
     int[] targetNodeIds = nodeIds;
     for (int index = 0; index < nodeIds.length; index++) {
       if (getBroker(nodeIds[index]).draining()) {
-        targetNodeIds = replaceReplica(targetNodeIds, index);
+        targetNodeIds = replaceReplica(targetNodeIds, index, currentNodeIds);
       }
     }
     return targetNodeIds;
   }
 
   /** Waits for a broker that is down if only that one keeps the replicas on as many racks. */
-  private int[] replaceReplica(int[] nodeIds, int index) {
+  private int[] replaceReplica(int[] nodeIds, int index, int[] currentNodeIds) {
     List<BrokerMetadata> remaining =
         metadata.getBrokers().stream().filter(broker -> !broker.draining()).toList();
     long minRackCount =
         Math.min(
             racks.countRacks(nodeIds),
             findReplacement(nodeIds, index, remaining).map(racks::countRacks).orElse(0L));
+    List<BrokerMetadata> currentBrokers =
+        remaining.stream()
+            .filter(
+                broker ->
+                    broker.acceptsReplicas() && NodeIds.contains(currentNodeIds, broker.nodeId()))
+            .toList();
     Optional<int[]> best =
-        findReplacement(nodeIds, index, destinations)
-            .filter(candidate -> racks.countRacks(candidate) >= minRackCount);
+        Stream.of(destinations, currentBrokers)
+            .flatMap(brokers -> findReplacement(nodeIds, index, brokers).stream())
+            .filter(candidate -> racks.countRacks(candidate) >= minRackCount)
+            .findFirst();
     best.ifPresent(candidate -> recordMove(nodeIds, candidate));
     return best.orElse(nodeIds);
   }
