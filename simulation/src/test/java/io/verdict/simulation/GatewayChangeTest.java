@@ -84,16 +84,16 @@ class GatewayChangeTest {
     Map<String, Object> config = scenario.cluster.createClientConfig();
     config.put("transaction.timeout.ms", 5_000);
     config.put("max.block.ms", 60_000);
-    scenario
-        .cluster
-        .controllers
-        .subList(0, 2)
-        .forEach(node -> node.getProcess().pauseFor(ofSeconds(25)));
+    List<SimulatedNode> majority = scenario.cluster.controllers.subList(0, 2);
+    majority.forEach(SimulatedNode::killProcess);
+    scenario.runFor(ofSeconds(5));
     var opening =
         VerdictProducer.openAsync(
             config, new StringSerializer(), new StringSerializer(), process.getLoops().get(0));
-    scenario.runFor(ofSeconds(30));
+    scenario.runFor(ofSeconds(20));
+    majority.forEach(SimulatedNode::startProcess);
     VerdictProducer<String, String> producer = clients.waitFor(opening);
+    scenario.runFor(ofSeconds(5));
     Transaction delayed = producer.beginTransaction();
     scenario.network.setSendDelay("crashing", ofSeconds(22));
     var unused = producer.commitTransactionAsync(delayed);
