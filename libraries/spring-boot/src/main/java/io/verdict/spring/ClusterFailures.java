@@ -20,7 +20,7 @@ import org.springframework.kafka.listener.SeekUtils;
 final class ClusterFailures {
   static final long RETRY_BACKOFF_MILLIS = 200;
 
-  static final LogAccessor LOGGER = new LogAccessor(ClusterFailures.class);
+  private static final LogAccessor LOGGER = new LogAccessor(ClusterFailures.class);
 
   private ClusterFailures() {}
 

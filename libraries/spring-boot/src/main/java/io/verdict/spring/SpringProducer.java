@@ -38,6 +38,7 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   public void beginTransaction() {
     super.beginTransaction();
     hasConsumerOffsets = false;
+    ListenerCall.getCurrentCall().hasBegunTransaction = true;
   }
 
   @Override
@@ -51,6 +52,7 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   public void commitTransaction() {
     try {
       super.commitTransaction();
+      ListenerCall.getCurrentCall().hasCommittedTransaction = true;
     } catch (CommitInDoubtException inDoubt) {
       throw new TransactionInDoubtException(inDoubt);
     } catch (ProducerFencedException fenced) {

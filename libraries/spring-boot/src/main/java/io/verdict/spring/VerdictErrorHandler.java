@@ -2,26 +2,20 @@ package io.verdict.spring;
 
 import static io.verdict.spring.ClusterFailures.isClusterFailure;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
-import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.FailedBatchProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
-import org.springframework.kafka.listener.SeekUtils;
 import org.springframework.kafka.support.TopicPartitionOffset;
 import org.springframework.util.backoff.FixedBackOff;
 
@@ -48,6 +42,11 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     }
     if (handler != null && !(handler instanceof VerdictErrorHandler)) {
       container.setCommonErrorHandler(new VerdictErrorHandler(handler, isTransactional(container)));
+      if (!isTransactional(container)) {
+        ListenerCall.trackBatches(container);
+      } else if (!handler.seeksAfterHandling()) {
+        ListenerCall.trackRecordFailures(container);
+      }
     }
   }
 
@@ -73,20 +72,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     if (isClusterFailure(failure)) {
       throw redeliverRecords(failure, records, consumer, container);
     }
-    if (delegate.seeksAfterHandling() || failure instanceof CommitFailedException) {
-      delegate.handleRemaining(failure, records, consumer, container);
-    } else {
-      SeekUtils.seekOrRecover(
-          failure,
-          records,
-          consumer,
-          container,
-          false,
-          (record, exception, sameContainer, sameConsumer) ->
-              delegate.handleOne(exception, record, consumer, container),
-          ClusterFailures.LOGGER,
-          KafkaException.Level.ERROR);
-    }
+    delegate.handleRemaining(failure, records, consumer, container);
   }
 
   @Override
@@ -102,7 +88,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       } catch (RetryAbandonment abandonment) {
         handleBatch(abandonment.failure, records, consumer, container, invokeListener);
       }
-    } else if (isTransactional(container) || isRecordNamedInsideTransaction(failure)) {
+    } else if (isTransactional(container) || isFirstTransactionAborted()) {
       throw redeliverRecords(failure, records, consumer, container);
     } else {
       batchProcessor.redeliverFromFailedRecord(failure, records, consumer, container);
@@ -141,7 +127,8 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
   /** A rollback seeks, so records that the container also retained would be processed twice. */
   @Override
   public boolean seeksAfterHandling() {
-    return isContainerTransactional || delegate.seeksAfterHandling();
+    return (isContainerTransactional && ListenerCall.getCurrentCall().hasClusterFailure)
+        || delegate.seeksAfterHandling();
   }
 
   @Override
@@ -196,19 +183,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
         failure);
   }
 
-  /**
-   * Returns whether the listener named its failed record from within a transaction, whose rollback
-   * has undone the earlier records too. That transaction has ended, so only the stack trace shows
-   * it.
-   */
-  private static boolean isRecordNamedInsideTransaction(Exception failure) {
-    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-        .filter(BatchListenerFailedException.class::isInstance)
-        .flatMap(cause -> Arrays.stream(cause.getStackTrace()))
-        .anyMatch(
-            frame ->
-                frame.getClassName().startsWith("org.springframework.transaction.")
-                    || frame.getMethodName().equals("executeInTransaction"));
+  /** If so, the rollback has also undone the records before one that the listener names. */
+  private static boolean isFirstTransactionAborted() {
+    ListenerCall call = ListenerCall.getCurrentCall();
+    return call.hasBegunTransaction && !call.hasCommittedTransaction;
   }
 
   private static Runnable guardListener(Runnable invokeListener) {

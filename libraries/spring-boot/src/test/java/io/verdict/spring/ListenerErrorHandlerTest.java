@@ -37,7 +37,6 @@ import org.springframework.kafka.mock.MockConsumerFactory;
 import org.springframework.kafka.mock.MockProducerFactory;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.transaction.CannotCreateTransactionException;
-import org.springframework.transaction.support.TransactionTemplate;
 
 /** Runs a listener container over three records, of which the second fails twelve times. */
 class ListenerErrorHandlerTest {
@@ -51,6 +50,7 @@ class ListenerErrorHandlerTest {
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
   private volatile boolean isFailing;
   private boolean isFirstFailureOwn;
+  private Runnable onRecord = () -> {};
 
   @EnableKafka
   public static class RecordListener {
@@ -221,21 +221,29 @@ class ListenerErrorHandlerTest {
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void redeliversTheRecordsBeforeANamedOneUnlessATransactionCommitted(boolean hasCommitted)
+      throws InterruptedException {
+    onRecord =
+        () -> {
+          ListenerCall.getCurrentCall().hasBegunTransaction = true;
+          ListenerCall.getCurrentCall().hasCommittedTransaction = hasCommitted;
+        };
+    var record = new ConsumerRecord<>("orders", 0, 1, "key", "value");
+    runListener(
+        BatchListener.class, new BatchListenerFailedException("Failed", abort, record), () -> {});
+    assertThat(processedOffsets).hasSize(hasCommitted ? 3 : 15).endsWith(0L, 1L, 2L);
+  }
+
   @Test
-  void redeliversAWholeBatchThatFailedInsideOneTransaction() throws InterruptedException {
-    var producer = new MockProducer<Object, Object>();
-    producer.initTransactions();
-    var manager =
-        new KafkaTransactionManager<>(
-            new MockProducerFactory<>((isTransactional, id) -> producer, "checkout"));
-    RuntimeException failure =
-        new TransactionTemplate(manager)
-            .execute(
-                status ->
-                    new BatchListenerFailedException(
-                        "Failed", abort, new ConsumerRecord<>("orders", 0, 1, "key", "value")));
-    runListener(BatchListener.class, failure, () -> {});
-    assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
+  void nonSeekingHandlerCausesNoRollbackForTheListenersOwnFailure() throws InterruptedException {
+    List<Exception> rollbackCauses = new CopyOnWriteArrayList<>();
+    factory.setAfterRollbackProcessor(
+        (records, consumer, container, cause, recoverable, eosMode) -> rollbackCauses.add(cause));
+    enableTransactions(/* seeksAfterError= */ false, () -> false);
+    runListener(RecordListener.class, new IllegalStateException(), () -> {});
+    assertThat(rollbackCauses).isEmpty();
   }
 
   @ParameterizedTest
@@ -270,6 +278,7 @@ class ListenerErrorHandlerTest {
     CountDownLatch lastRecord = new CountDownLatch(1);
     Consumer<Long> processor =
         offset -> {
+          onRecord.run();
           isFailing = offset == 1 && failureCount.incrementAndGet() <= 12;
           if (isFailing) {
             throw isFirstFailureOwn && failureCount.get() == 1

@@ -1,0 +1,63 @@
+package io.verdict.spring;
+
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.BatchInterceptor;
+import org.springframework.kafka.listener.CompositeBatchInterceptor;
+import org.springframework.kafka.listener.CompositeRecordInterceptor;
+import org.springframework.kafka.listener.RecordInterceptor;
+
+/** What a container does not tell its error handler about a thread's latest listener call. */
+final class ListenerCall {
+  private static final ThreadLocal<ListenerCall> CURRENT =
+      ThreadLocal.withInitial(ListenerCall::new);
+
+  boolean hasBegunTransaction;
+  boolean hasCommittedTransaction;
+  boolean hasClusterFailure;
+
+  static ListenerCall getCurrentCall() {
+    return CURRENT.get();
+  }
+
+  /** Resets the state before each batch. */
+  static <K, V> void trackBatches(AbstractMessageListenerContainer<K, V> container) {
+    BatchInterceptor<K, V> tracker =
+        (records, consumer) -> {
+          CURRENT.remove();
+          return records;
+        };
+    @SuppressWarnings("unchecked")
+    var existing =
+        (BatchInterceptor<K, V>)
+            new DirectFieldAccessor(container).getPropertyValue("batchInterceptor");
+    container.setBatchInterceptor(
+        existing == null ? tracker : new CompositeBatchInterceptor<>(tracker, existing));
+  }
+
+  /** Classifies each record's failure before the container selects a method of its handler. */
+  static <K, V> void trackRecordFailures(AbstractMessageListenerContainer<K, V> container) {
+    RecordInterceptor<K, V> tracker =
+        new RecordInterceptor<>() {
+          @Override
+          public ConsumerRecord<K, V> intercept(
+              ConsumerRecord<K, V> record, Consumer<K, V> consumer) {
+            return record;
+          }
+
+          @Override
+          public void failure(
+              ConsumerRecord<K, V> record, Exception failure, Consumer<K, V> consumer) {
+            getCurrentCall().hasClusterFailure = ClusterFailures.isClusterFailure(failure);
+          }
+        };
+    @SuppressWarnings("unchecked")
+    var existing =
+        (RecordInterceptor<K, V>)
+            new DirectFieldAccessor(container).getPropertyValue("recordInterceptor");
+    container.setRecordInterceptor(
+        existing == null ? tracker : new CompositeRecordInterceptor<>(tracker, existing));
+  }
+}
