@@ -110,26 +110,9 @@ class MetadataRecoveryTest {
         .extracting(AffectedPartition::groupId)
         .containsExactly(lostGroupId);
 
-    Partition charges = getLeader(createTopic("charges", 3));
-    assertThat(charges.getLogEndOffset()).isEqualTo(charges.getReader().skipGap(0));
+    assertThat(getLeader(createTopic("charges", 3)).getLogEndOffset()).isZero();
     assertThat(getGroupId("__recovered-1")).isEqualTo(lostGroupId);
     assertThat(getLeader(lostGroupId).getLogEndOffset()).isGreaterThanOrEqualTo(RECORD_COUNT);
-  }
-
-  @Test
-  void recreatedTopicReusesNoOffsetOfTheLostTopic() throws IOException {
-    getSurvivor().killProcess();
-    long lostEndOffset = getLeaderEndOffset(createTopicWithRecords("refunds", 3));
-    loseControllerMajority();
-    recoverCluster();
-    waitForCheckpoint();
-    restartNodes(scenario.cluster.controllers);
-
-    assertThat(getLeaderEndOffset(createTopic("refunds", 3))).isGreaterThan(lostEndOffset);
-  }
-
-  private long getLeaderEndOffset(int groupId) {
-    return getLeader(groupId).getLogEndOffset();
   }
 
   @Test

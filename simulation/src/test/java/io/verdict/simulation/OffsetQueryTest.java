@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.client.Committed;
 import io.verdict.client.Transaction;
-import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +34,9 @@ class OffsetQueryTest {
   private static final TopicPartition PARTITION = new TopicPartition(Topics.PERMANENT.get(0), 0);
 
   private final Scenario scenario = Scenario.startCluster(3, 3, 3);
-  private BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
-  private int groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
+  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+  private final int groupId =
+      scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
 
   @Test
   void timestampSearchReachesTheLatestOffsetOfItsIsolationLevel() {
@@ -69,21 +69,6 @@ class OffsetQueryTest {
     assertThat(awaitResult(slowProducer.commitTransactionAsync(deferred)))
         .isInstanceOf(Committed.class);
 
-    assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
-        .isZero();
-  }
-
-  @Test
-  void earliestOffsetFollowsAGapAtTheLogStart() {
-    scenario.performOperation(new RecreatePartitions(List.of(groupId)));
-    scenario.runFor(ofSeconds(2));
-    groupId = scenario.cluster.getMetadata().getTopic(PARTITION.topic()).groupIds()[0];
-
-    assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
-        .isPositive()
-        .isEqualTo(findOffset(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED));
-
-    client = new BlockingKafkaClient(scenario, /* isJava= */ false);
     assertThat(findOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED))
         .isZero();
   }

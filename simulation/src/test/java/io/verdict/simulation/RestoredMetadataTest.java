@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's clients ignore a leader whose epoch is below one that they have seen. */
 class RestoredMetadataTest {
@@ -99,6 +100,7 @@ class RestoredMetadataTest {
   }
 
   @Test
+  @ExpectedToFail("repeated-growth-reuses-offsets: nothing that survives names a lost topic")
   void recreatedTopicReusesNoOffsetOfALostRecord() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());

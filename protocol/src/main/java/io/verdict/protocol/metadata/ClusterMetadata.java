@@ -61,9 +61,6 @@ public interface ClusterMetadata {
   /** Returns the first group id that is neither issued nor reserved. */
   int getUnreservedGroupId();
 
-  /** Returns the lowest leader epoch of a new partition: 1 until a restore or a recovery. */
-  int getFirstLeaderEpoch();
-
   /** Returns whether a partition is known to be deleted, as opposed to not yet known. */
   default boolean isPartitionDeleted(int groupId) {
     return groupId < getNextGroupId() && getPartition(groupId) == null;

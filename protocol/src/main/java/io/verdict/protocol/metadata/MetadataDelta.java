@@ -135,15 +135,6 @@ public record MetadataDelta(List<Change> changes) {
     }
   }
 
-  /** Sets the lowest leader epoch of new partitions, which may replace lost ones. */
-  @Tag(19)
-  public record SetFirstLeaderEpoch(int leaderEpoch) implements Change {
-    @Override
-    public int getMinVersion() {
-      return Versions.V3;
-    }
-  }
-
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}
 

@@ -49,7 +49,6 @@ public final class MetadataImage implements ClusterMetadata {
   private List<BrokerMetadata> sortedBrokers = List.of();
   private int nextGroupId = GroupIds.FIRST_PARTITION;
   private int reservedEndGroupId;
-  private int firstLeaderEpoch = 1;
   private List<Integer> unlocatedGroupBounds = List.of();
   private boolean rebalancing;
   private List<Impairment> impairments = List.of();
@@ -89,7 +88,6 @@ public final class MetadataImage implements ClusterMetadata {
     access.clear();
     additions.clear();
     reservedEndGroupId = 0;
-    firstLeaderEpoch = 1;
     unlocatedGroupBounds = List.of();
     topicsByName.clear();
     topicsById.clear();
@@ -124,9 +122,6 @@ public final class MetadataImage implements ClusterMetadata {
     }
     if (!unlocatedGroupBounds.isEmpty()) {
       changes.add(new MetadataDelta.SetUnlocatedGroups(unlocatedGroupBounds));
-    }
-    if (firstLeaderEpoch > 1) {
-      changes.add(new MetadataDelta.SetFirstLeaderEpoch(firstLeaderEpoch));
     }
     changes.add(new SetRebalancing(rebalancing));
     if (!impairments.isEmpty()) {
@@ -172,8 +167,6 @@ public final class MetadataImage implements ClusterMetadata {
       unlocatedGroupBounds = set.bounds();
     } else if (change instanceof MetadataDelta.ReserveGroupIds reserve) {
       reservedEndGroupId = reserve.endGroupId();
-    } else if (change instanceof MetadataDelta.SetFirstLeaderEpoch set) {
-      firstLeaderEpoch = set.leaderEpoch();
     } else if (change instanceof SetNextGroupId set) {
       nextGroupId = set.nextGroupId();
     } else {
@@ -341,11 +334,6 @@ public final class MetadataImage implements ClusterMetadata {
   @Override
   public int getNextGroupId() {
     return nextGroupId;
-  }
-
-  @Override
-  public int getFirstLeaderEpoch() {
-    return firstLeaderEpoch;
   }
 
   @Override

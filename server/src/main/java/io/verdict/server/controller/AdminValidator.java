@@ -213,9 +213,8 @@ final class AdminValidator {
   }
 
   /**
-   * After a restore or a recovery, a new partition may replace a lost one. It then skips the lost
-   * epochs, which also gives it an offset gap. Only the epochs of {@code topic} show a loss that
-   * preceded cluster version 3.
+   * If a restore or a recovery has skipped the epochs of {@code topic}, a new partition may replace
+   * a lost one. It then skips them too, which also gives it an offset gap.
    */
   private int selectFirstLeaderEpoch(TopicMetadata topic) {
     int minEpoch =
@@ -223,9 +222,7 @@ final class AdminValidator {
             .map(groupId -> Objects.requireNonNull(metadata.getPartition(groupId)).leaderEpoch())
             .min()
             .orElse(0);
-    return Math.max(
-        metadata.getFirstLeaderEpoch(),
-        minEpoch >= PartitionMetadata.MIN_RECREATION_EPOCH ? minEpoch : 1);
+    return minEpoch >= PartitionMetadata.MIN_RECREATION_EPOCH ? minEpoch : 1;
   }
 
   private List<Change> reassignPartition(ReassignPartition request) throws Rejection {

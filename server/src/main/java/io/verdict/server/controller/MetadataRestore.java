@@ -3,11 +3,9 @@ package io.verdict.server.controller;
 import com.google.common.primitives.Longs;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
-import io.verdict.protocol.metadata.MetadataDelta.SetFirstLeaderEpoch;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,20 +40,17 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
     if (isApplied(metadata, replica)) {
       return List.of();
     }
-    int epochCount = PartitionMetadata.MIN_RESTORE_EPOCH_COUNT + getAgeSeconds(wallClockMillis);
     PartitionChanges partitions = new PartitionChanges();
     for (PartitionMetadata partition : metadata.getPartitions()) {
       partitions.setLeader(
           partition.groupId(),
           partition.leaderId(),
           partition.leaderIncarnationId(),
-          skipValues(partition.leaderEpoch(), epochCount));
+          skipValues(
+              partition.leaderEpoch(),
+              PartitionMetadata.MIN_RESTORE_EPOCH_COUNT + getAgeSeconds(wallClockMillis)));
     }
-    List<Change> changes = partitions.toChanges();
-    if (metadata.getClusterVersion() >= Versions.V3) {
-      changes.add(new SetFirstLeaderEpoch(skipValues(metadata.getFirstLeaderEpoch(), epochCount)));
-    }
-    return changes;
+    return partitions.toChanges();
   }
 
   private boolean isApplied(ClusterMetadata metadata, Replica replica) {

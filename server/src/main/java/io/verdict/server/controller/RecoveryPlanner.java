@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.MetadataDelta.Change;
-import io.verdict.protocol.metadata.MetadataDelta.SetFirstLeaderEpoch;
 import io.verdict.protocol.metadata.MetadataDelta.SetNextGroupId;
 import io.verdict.protocol.metadata.MetadataDelta.SetTopic;
 import io.verdict.protocol.metadata.PartitionChanges;
@@ -64,10 +63,6 @@ public final class RecoveryPlanner {
       metadata.getPartitions().forEach(partition -> updateMark(unlocated, partition.groupId()));
       inventory.listUnknownPartitions(metadata).forEach(groupId -> updateMark(unlocated, groupId));
       changes.add(unlocated.createChange());
-      changes.add(
-          new SetFirstLeaderEpoch(
-              IntMath.saturatedAdd(
-                  metadata.getFirstLeaderEpoch(), PartitionMetadata.MIN_RECREATION_EPOCH)));
     }
     return changes;
   }

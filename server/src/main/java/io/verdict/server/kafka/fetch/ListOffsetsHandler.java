@@ -50,7 +50,6 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     PendingResponse pending = new PendingResponse(() -> request.sendResponse(response));
     boolean isReadCommitted = data.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
-    boolean isJavaClient = request.getConnection().isJavaClient();
     Set<PartitionKey> keys = new HashSet<>();
     for (ListOffsetsTopic topic : data.topics()) {
       ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
@@ -70,7 +69,7 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
               groupId,
               (owner, callback) ->
                   findConfirmedOffset(
-                      owner.getPartition(groupId), query, isReadCommitted, isJavaClient, callback),
+                      owner.getPartition(groupId), query, isReadCommitted, callback),
               pending.addPart(result -> copyResult(result, target, request.getVersion())));
         }
       }
@@ -96,7 +95,6 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
       @Nullable Partition partition,
       ListOffsetsPartition query,
       boolean isReadCommitted,
-      boolean isJavaClient,
       Consumer<Result> callback) {
     Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
     if (partition == null || error != Errors.NONE) {
@@ -104,9 +102,7 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
       return;
     }
     Consumer<Boolean> runQuery =
-        isCurrent ->
-            findOffset(
-                isCurrent ? partition : null, query, isReadCommitted, isJavaClient, callback);
+        isCurrent -> findOffset(isCurrent ? partition : null, query, isReadCommitted, callback);
     // Deferred commits can wait for disk space, and they do not change the log start offset.
     boolean dependsOnCommits = query.timestamp() != ListOffsetsRequest.EARLIEST_TIMESTAMP;
     partition
@@ -125,19 +121,13 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
       @Nullable Partition partition,
       ListOffsetsPartition query,
       boolean isReadCommitted,
-      boolean isJavaClient,
       Consumer<Result> callback) {
     Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
     long timestamp = query.timestamp();
     if (partition == null || error != Errors.NONE) {
       callback.accept(new Result(error));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-      // Spark advances by fixed offset ranges, and would never pass a gap at the log start. But
-      // sarama resets a committed offset that is below the earliest one, and would skip records.
-      long startOffset = partition.getLogStartOffset();
-      callback.accept(
-          createResult(
-              partition, isJavaClient ? partition.getReader().skipGap(startOffset) : startOffset));
+      callback.accept(createResult(partition, partition.getLogStartOffset()));
     } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP && !isReadCommitted) {
       callback.accept(createResult(partition, partition.getLogEndOffset()));
     } else if (!partition.hasResolvedInheritedTransactions()) {
