@@ -6,7 +6,8 @@
 - **Fix:** a replica reports its first missing offset, and exports no snapshot while it has one, unless it leads. `recover` lists such a survivor, and archives it if another has more of those records. A leader replaces a lost range by an empty chunk.
 - **Rejected:** merging the logs, since the entries between them are lost.
 - **Cost:** two fields in an unreleased message. The archived replica's later records are only on disk. An appointee that asks an incomplete replica for its snapshot waits for the download's timeout.
-- **Limit:** a lagging replica discards its own log when it installs its leader's snapshot. If it is then the only survivor, the loss is listed, not prevented. The same holds for a replica that has no chunk of its topic's first compaction.
+- **Limit:** a lagging replica discards its own log when it installs its leader's snapshot. If it is then the only survivor, the loss is listed, not prevented. The same holds for a replica that has received no chunk since its snapshot, even if another survivor has those records.
 - **Second fix:** a reviewer showed that such a replica looks like one whose records expired before its topic became compacted. `recover` archived the latest survivor of such a topic, with 1,000 acknowledged records.
-  A replica without a chunk is now only listed. A complete replica's end offset also includes the entries that it has not applied since a restart.
+  A restarted full follower that had freed its leader's deleted chunks was archived too.
+  A replica is now archived only if a chunk precedes its missing range, and otherwise only listed. A complete replica's end offset also includes the entries that it has not applied since a restart.
 - **Test:** `CompactedRecoveryTest`.

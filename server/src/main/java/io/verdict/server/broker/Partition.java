@@ -107,8 +107,9 @@ public final class Partition {
     if (missingOffset < 0) {
       return logged.endOffset();
     }
-    // Without a chunk, retention may have deleted that range before the topic was compacted.
-    return logged.compactedLog().hasChunks() ? missingOffset : -1;
+    // A missing prefix may have been deleted without an entry: by retention before the topic was
+    // compacted, or on a full disk. Only a chunk before the missing range proves a partial copy.
+    return missingOffset > logged.compactedLog().getStartOffset() ? missingOffset : -1;
   }
 
   private record LoggedState(CompactedLog compactedLog, long endOffset) {}
