@@ -23,6 +23,8 @@ again under a new epoch, and any other error loses the batch that never arrived.
 A retry is also missed if its timestamp was ahead by the time that it has been retried for, within 5 minutes. Without that filter, every new producer would wait for a
 pass, of up to 1 GB after a week at the limit of 50,000 producers in 10 minutes. A Bloom filter for them would take over 100 MB of heap.
 
+Below cluster version 3 a leader writes no such entry, because released nodes cannot decode it. A retry of a producer that expired then is written twice.
+
 Tests: in `IdempotentSequenceTest`, `retryOfAForgottenProducerIsWrittenOnce`, `retryOfAForgottenProducerAmongManyIsWrittenOnce`, `newBatchOfAForgottenProducerIsWritten`
-and `newBatchBehindAForgottenProducersRetryIsRetriable`. `retryIsWrittenOnceAfterItsProducersExpirationEntryWasDeleted` and
-`retryOfAForgottenProducerWithACurrentTimestampIsWrittenOnce` are expected to fail.
+and `newBatchBehindAForgottenProducersRetryIsRetriable`. `retryIsWrittenOnceAfterItsProducersExpirationEntryWasDeleted`,
+`retryOfAForgottenProducerWithACurrentTimestampIsWrittenOnce` and `retryOfAProducerThatExpiredAtClusterVersion2IsWrittenOnce` are expected to fail.

@@ -9,7 +9,7 @@
 - **Released clients and cluster version 2** have no deadline. For them, a gateway that was paused for over 5 s closes its producers' connections instead of forwarding what they sent meanwhile.
 - **Cost:** one message of cluster version 3, and about 10 bytes per commit. The log time stops without a leader, so deadlines are late by an outage until the shard's next response.
   After its host was suspended for longer than the timeout, a producer's first commit can be aborted; `commitRecords` retries it.
-- **Tests:** `GatewayChangeTest.commitThatTheNetworkDelayedBeyondItsTimeoutAborts` and `resumedGatewayForwardsNoCommitThatOutlivedItsTimeout`.
+- **Tests:** `GatewayChangeTest.commitThatTheNetworkDelayedBeyondItsTimeoutAborts` and `resumedGatewayForwardsNoCommitThatOutlivedItsTimeout`, whose case for cluster version 2 fails without the pause check.
   `NativeTransactionTimeoutTest` shows that pauses of the controllers or the producer abort no live commit.
 
 ## Open: the status of a transaction that sent nothing

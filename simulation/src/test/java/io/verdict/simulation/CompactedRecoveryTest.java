@@ -18,15 +18,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code verdict recover} while a survivor has a snapshot, but not all compacted records. */
 class CompactedRecoveryTest {
@@ -102,11 +107,163 @@ class CompactedRecoveryTest {
     assertThat(readKeys()).containsExactly("latest");
   }
 
+  @Test
+  @ExpectedToFail("catch-up-recovery-serves-overwritten-values: a chunk precedes its deletion")
+  void servesNoOverwrittenValueFromAFollowerThatInstalledASnapshot() throws IOException {
+    assertRecoveryDuringCatchUpServesNoOverwrittenValue(/* isDiskFull= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("catch-up-recovery-serves-overwritten-values: a chunk precedes its deletion")
+  void servesNoOverwrittenValueFromAFullFollowerDuringItsCatchUp() throws IOException {
+    assertRecoveryDuringCatchUpServesNoOverwrittenValue(/* isDiskFull= */ true);
+  }
+
+  private void assertRecoveryDuringCatchUpServesNoOverwrittenValue(boolean isDiskFull)
+      throws IOException {
+    List<SimulatedNode> hosts = overwriteAndDeleteKeyWithLaggingFollower(isDiskFull);
+    dropAppendsAfterFirstChunk(hosts.get(2));
+    resumeFollower(hosts.get(2));
+
+    recoverWithout(hosts.subList(0, 2));
+
+    // The follower had stored the overwrite, so the key must have that value or none.
+    assertThat(readLatestValues().get("overwritten")).isIn("new", null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesNoOverwrittenValueFromAFollowerAfterItsCatchUp(boolean isDiskFull) throws IOException {
+    List<SimulatedNode> hosts = overwriteAndDeleteKeyWithLaggingFollower(isDiskFull);
+    resumeFollower(hosts.get(2));
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).containsExactly("latest");
+  }
+
+  @Test
+  void listsAFullFollowerAsComplete() throws IOException {
+    assertThat(recoverFromFullFollower(3, /* restarts= */ false))
+        .containsExactly(LogState.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail("restarted-full-follower-counts-as-incomplete: leaderStartOffset is not stored")
+  void listsARestartedFullFollowerAsComplete() throws IOException {
+    assertThat(recoverFromFullFollower(3, /* restarts= */ true)).containsExactly(LogState.COMPLETE);
+  }
+
+  @Test
+  void prefersAFullFollowerToAnOlderSurvivor() throws IOException {
+    recoverFromFullFollower(5, /* restarts= */ false);
+
+    assertThat(readKeys()).contains("latest");
+  }
+
+  @Test
+  void prefersARestartedFullFollowerToAnOlderSurvivor() throws IOException {
+    recoverFromFullFollower(5, /* restarts= */ true);
+
+    assertThat(readKeys()).contains("latest");
+  }
+
+  /**
+   * Returns three hosts. The last lacks a chunk with a key's old value, and the subsequent deletion
+   * of both values. It has a full disk if {@code isDiskFull}, and is stopped otherwise.
+   */
+  private List<SimulatedNode> overwriteAndDeleteKeyWithLaggingFollower(boolean isDiskFull) {
+    List<SimulatedNode> hosts = createEmptyTopic(3);
+    configureTopic("min.compaction.lag.ms", "100000");
+    configureTopic("segment.ms", "1000");
+    commitRecord("overwritten", "old" + " ".repeat(VALUE_BYTES));
+    scenario.runFor(Duration.ofSeconds(70));
+    commitRecord("overwrite", "overwritten", "new");
+    scenario.runFor(Duration.ofSeconds(15));
+    if (isDiskFull) {
+      fillDisk(hosts.get(2));
+    } else {
+      hosts.get(2).killProcess();
+      // The leader deletes this entry, so the follower needs a snapshot.
+      commitRecord("missed", "value");
+    }
+    // Only the old value exceeds min.compaction.lag.ms.
+    scenario.runFor(Duration.ofSeconds(60));
+    configureTopic("min.compaction.lag.ms", "3600000");
+    long startOffset = getLeaderPartition().getLogEndOffset();
+    commitRecord("latest", "value");
+    deleteRecords(startOffset);
+    return hosts;
+  }
+
+  /**
+   * Returns the log states that a recovery lists for a full follower that has freed its leader's
+   * deleted chunks. With a {@code replicationFactor} of 5, a replica without the key "latest"
+   * survives too.
+   */
+  private List<LogState> recoverFromFullFollower(int replicationFactor, boolean restarts)
+      throws IOException {
+    List<SimulatedNode> hosts = createTopic(replicationFactor, 1);
+    List<SimulatedNode> majority = hosts.subList(0, replicationFactor / 2 + 1);
+    SimulatedNode follower = hosts.get(majority.size());
+    hosts.subList(majority.size() + 1, hosts.size()).forEach(SimulatedNode::killProcess);
+    configureTopic("min.compaction.lag.ms", "3600000");
+    // The chunks' segment rolls only after a write.
+    commitRecord("deleted", "value");
+    scenario.runFor(Duration.ofSeconds(15));
+    long startOffset = getLeaderPartition().getLogEndOffset();
+    commitRecord("latest", "value");
+    fillDisk(follower);
+    deleteRecords(startOffset);
+    assertThat(requireNonNull(follower.findPartition(groupId)).getLogStartOffset())
+        .isEqualTo(startOffset);
+    majority.forEach(SimulatedNode::killProcess);
+    follower.disk.clearFaults();
+    if (restarts) {
+      follower.killProcess();
+    }
+    return recoverWithout(majority).survivors().stream()
+        .filter(
+            survivor -> survivor.groupId() == groupId && survivor.nodeId() == follower.getNodeId())
+        .map(Survivor::logState)
+        .toList();
+  }
+
+  private void fillDisk(SimulatedNode node) {
+    node.disk.limitUsableBytes(64 << 20);
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void resumeFollower(SimulatedNode follower) {
+    follower.disk.clearFaults();
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(15));
+  }
+
+  private void deleteRecords(long endOffset) {
+    configureTopic("cleanup.policy", "compact,delete");
+    scenario.runFor(Duration.ofSeconds(1));
+    var topic =
+        new DeleteRecordsTopic()
+            .setName("table")
+            .setPartitions(List.of(new DeleteRecordsPartition().setOffset(endOffset)));
+    var request = new DeleteRecordsRequestData().setTopics(List.of(topic));
+    var client = new BlockingKafkaClient(scenario, /* isJava= */ true);
+    assertThat(client.callNode(requireNonNull(scenario.cluster.findLeader(groupId)), request))
+        .isEqualTo(Errors.NONE);
+    scenario.runFor(Duration.ofSeconds(20));
+  }
+
+  private Partition getLeaderPartition() {
+    SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(groupId));
+    return requireNonNull(leader.findPartition(groupId));
+  }
+
   private void configureTopic(String key, String value) {
     clients.waitFor(clients.admin.configureTopicAsync("table", Map.of(key, value), List.of()));
   }
 
-  private List<SimulatedNode> createTopic(int replicationFactor, int passCount) {
+  private List<SimulatedNode> createEmptyTopic(int replicationFactor) {
     scenario.performOperation(
         new CreateTopic(
             "table",
@@ -114,6 +271,11 @@ class CompactedRecoveryTest {
             replicationFactor,
             Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0")));
     groupId = requireNonNull(scenario.cluster.getMetadata().getTopic("table")).groupIds()[0];
+    return scenario.cluster.getHosts(groupId);
+  }
+
+  private List<SimulatedNode> createTopic(int replicationFactor, int passCount) {
+    createEmptyTopic(replicationFactor);
     for (int index = 0; index < KEY_COUNT; index++) {
       commitRecord("key" + index, "x".repeat(VALUE_BYTES));
     }
@@ -132,6 +294,14 @@ class CompactedRecoveryTest {
     follower.killProcess();
     commitRecord("later", "value");
     compactTopic();
+    dropAppendsAfterFirstChunk(follower);
+    follower.startProcess();
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(requireNonNull(follower.findReplica(groupId)).getLogReader().getBaseIndex())
+        .isPositive();
+  }
+
+  private void dropAppendsAfterFirstChunk(SimulatedNode follower) {
     AtomicLong firstChunkIndex = new AtomicLong(Long.MAX_VALUE);
     scenario.simulation.setInterceptor(
         (source, target, message) -> {
@@ -147,10 +317,6 @@ class CompactedRecoveryTest {
               ? SimulatedNetwork.Interceptor.DROP
               : 0;
         });
-    follower.startProcess();
-    scenario.runFor(Duration.ofSeconds(5));
-    assertThat(requireNonNull(follower.findReplica(groupId)).getLogReader().getBaseIndex())
-        .isPositive();
   }
 
   private Findings recoverWithout(List<SimulatedNode> lostNodes) throws IOException {
@@ -168,18 +334,26 @@ class CompactedRecoveryTest {
   }
 
   private void commitRecord(String key, String value) {
+    commitRecord(key, key, value);
+  }
+
+  private void commitRecord(String idempotencyKey, String key, String value) {
     var producer = clients.openProducer(null);
     var records = List.of(new ProducerRecord<>("table", key, value));
-    assertThat(clients.waitFor(producer.commitRecordsAsync(key, null, records)))
+    assertThat(clients.waitFor(producer.commitRecordsAsync(idempotencyKey, null, records)))
         .isInstanceOf(Committed.class);
     clients.waitFor(producer.closeAsync());
     scenario.runFor(Duration.ofSeconds(1));
   }
 
   private Set<String> readKeys() {
-    SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(groupId));
-    Partition partition = requireNonNull(leader.findPartition(groupId));
-    Set<String> keys = new TreeSet<>();
+    return readLatestValues().keySet();
+  }
+
+  /** Returns each key's last value, without its padding. */
+  private Map<String, String> readLatestValues() {
+    Partition partition = getLeaderPartition();
+    Map<String, String> values = new TreeMap<>();
     for (long offset = partition.getLogStartOffset(); offset < partition.getLogEndOffset(); ) {
       ReadResult result = clients.readBatches(groupId, offset);
       assertThat(result.nextOffset()).as("%s", result.status()).isGreaterThan(offset);
@@ -189,9 +363,12 @@ class CompactedRecoveryTest {
               batch ->
                   MemoryRecords.readableRecords(batch)
                       .records()
-                      .forEach(record -> keys.add(Utils.utf8(record.key()))));
+                      .forEach(
+                          record ->
+                              values.put(
+                                  Utils.utf8(record.key()), Utils.utf8(record.value()).strip())));
       offset = result.nextOffset();
     }
-    return keys;
+    return values;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.net.Versions;
 import io.verdict.server.broker.BrokerConfig;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.node.ComponentConfigs;
@@ -30,8 +31,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class IdempotentSequenceTest {
   private static final TopicPartition PARTITION = new TopicPartition("payments", 0);
 
-  private final Scenario scenario = Scenario.startCluster(createPlan());
-  private final BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+  private Scenario scenario = Scenario.startCluster(createPlan());
+  private BlockingKafkaClient client = new BlockingKafkaClient(scenario, /* isJava= */ false);
   private int groupId;
   private long producerId = 5;
   private SimpleRecord record = new SimpleRecord(1, new byte[2_000]);
@@ -166,6 +167,16 @@ class IdempotentSequenceTest {
     addOtherProducers();
     record =
         new SimpleRecord(client.connections.getLoop().getWallClockMillis() + 150_000, new byte[1]);
+    checkRetryAfterExpirationTime();
+  }
+
+  @Test
+  @ExpectedToFail("forgotten-producer-duplicates: cluster version 2 logs no expired sequences")
+  void retryOfAProducerThatExpiredAtClusterVersion2IsWrittenOnce() {
+    scenario = Scenario.startCluster(Scenario.limitClusterVersion(createPlan(), Versions.V2));
+    client = new BlockingKafkaClient(scenario, /* isJava= */ false);
+    createTopic();
+    addOtherProducers();
     checkRetryAfterExpirationTime();
   }
 

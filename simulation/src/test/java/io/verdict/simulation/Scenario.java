@@ -8,6 +8,7 @@ import io.verdict.protocol.message.ControllerMessage.AdminRequest;
 import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.message.TunnelMessage.OpenTunnel;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.wal.StorageConfig;
@@ -55,6 +56,24 @@ final class Scenario {
     scenario.simulation.setInterceptor((source, target, message) -> 0);
     scenario.waitUntilReplicated();
     return scenario;
+  }
+
+  /** Returns {@code plan} with controllers that stay at or below {@code clusterVersion}. */
+  static ClusterPlan limitClusterVersion(ClusterPlan plan, int clusterVersion) {
+    ComponentConfigs components = plan.components();
+    ControllerConfig controller = components.controller();
+    return new ClusterPlan(
+        plan.controllerCount(),
+        plan.brokerCount(),
+        plan.sharedNodeCount(),
+        plan.shardCount(),
+        plan.partitionCount(),
+        new ComponentConfigs(
+            components.storage(),
+            components.raft(),
+            controller.withSettings(clusterVersion, controller.minBalancedWriteRate()),
+            components.coordinator(),
+            components.broker()));
   }
 
   /** Starts three nodes with both roles, whose WAL files and segments fill quickly. */
