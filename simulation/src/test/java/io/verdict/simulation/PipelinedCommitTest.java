@@ -535,6 +535,23 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 30"})
+  void equalCommitsSucceedAgainAfterTheLastConflict(long transactionOffset, int durationSeconds) {
+    Pipeline pipeline = new Pipeline(/* isMember= */ false);
+    pipeline.sendConflictingCommit(1);
+    pipeline.writeOffset(transactionOffset);
+    pipeline.commitTransaction();
+
+    for (int index = 0; index < durationSeconds * 10; index++) {
+      pipeline.sendCommits(1);
+      scenario.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(2);
+  }
+
   /** A transactional producer, and a librdkafka consumer whose commits all have offset 2. */
   private final class Pipeline {
     private final BlockingKafkaClient client =

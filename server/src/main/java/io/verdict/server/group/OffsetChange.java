@@ -15,10 +15,15 @@ import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +111,9 @@ final class OffsetChange<T> {
                   var changes = operation.apply(coordinator).generateRecords(groups);
                   return admitChanges(
                       coordinator,
-                      isCommit ? prepareCommit(coordinator.getContention(), changes) : changes,
+                      isCommit
+                          ? prepareCommit(coordinator.getContention(), groups, changes)
+                          : changes,
                       hasWaited,
                       mayAwaitLaterCommit);
                 },
@@ -128,7 +135,9 @@ final class OffsetChange<T> {
   /** Omits the superseded offsets, and lets the others supersede waiting commits. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed append supersedes nothing.
   private CoordinatorResult<T, CoordinatorRecord> prepareCommit(
-      OffsetContention contention, CoordinatorResult<T, CoordinatorRecord> changes) {
+      OffsetContention contention,
+      GroupCoordinatorShard groups,
+      CoordinatorResult<T, CoordinatorRecord> changes) {
     if (isRetriedInBackground) {
       // A transaction can also overtake the commits that are queued behind this one.
       contention.startTracking();
@@ -148,7 +157,9 @@ final class OffsetChange<T> {
           && record.key() instanceof OffsetCommitKey key
           && contention.mayBeSupersededByItsApplication(
               key, sessionId, attempt.firstArrivalNanos())) {
-        refusedPartitions.add(new TopicPartition(key.topic(), key.partition()));
+        if (!isAlreadyStored(groups, key, record)) {
+          refusedPartitions.add(new TopicPartition(key.topic(), key.partition()));
+        }
       } else {
         records.add(record);
       }
@@ -169,6 +180,27 @@ final class OffsetChange<T> {
                 attempt.firstArrivalNanos(),
                 earliestSendNanos));
     return remaining;
+  }
+
+  private static boolean isAlreadyStored(
+      GroupCoordinatorShard groups, OffsetCommitKey key, CoordinatorRecord record) {
+    var topic =
+        new OffsetFetchRequestTopics()
+            .setName(key.topic())
+            .setPartitionIndexes(List.of(key.partition()));
+    var query = new OffsetFetchRequestGroup().setGroupId(key.group()).setTopics(List.of(topic));
+    var stored =
+        groups
+            .fetchOffsets(query, SnapshotRegistry.LATEST_EPOCH)
+            .topics()
+            .get(0)
+            .partitions()
+            .get(0);
+    return record.value().message() instanceof OffsetCommitValue value
+        && stored.errorCode() == Errors.NONE.code()
+        && stored.committedOffset() == value.offset()
+        && stored.committedLeaderEpoch() == value.leaderEpoch()
+        && value.metadata().equals(stored.metadata());
   }
 
   private static void setConflictErrors(
