@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -43,6 +45,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   private final Scenario scenario = Scenario.startCluster(3, 4, 1);
   private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private final List<Errors> errors = new ArrayList<>();
+  private int heartbeatIntervalMillis;
 
   @ParameterizedTest
   @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
@@ -538,7 +541,7 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   @ParameterizedTest
   @CsvSource({"2, 2", "3, 30"})
   void equalCommitsSucceedAgainAfterTheLastConflict(long transactionOffset, int durationSeconds) {
-    Pipeline pipeline = new Pipeline(/* isMember= */ false);
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
     pipeline.sendConflictingCommit(1);
     pipeline.writeOffset(transactionOffset);
     pipeline.commitTransaction();
@@ -550,6 +553,22 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
 
     assertThat(awaitLastError()).isEqualTo(Errors.NONE);
     assertThat(fetchOffset(pipeline.client)).isEqualTo(2);
+  }
+
+  @Test
+  void librdkafkasHeartbeatIntervalExceedsTheLongestWaitOfACommit() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ false);
+    sendRequest(
+        pipeline.socket,
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP_ID)
+            .setMemberId("member")
+            .setRebalanceTimeoutMs(60_000)
+            .setSubscribedTopicNames(List.of(Topics.PERMANENT.get(0)))
+            .setTopicPartitions(List.of()));
+
+    assertThat(awaitLastError()).isEqualTo(Errors.NONE);
+    assertThat(heartbeatIntervalMillis).isGreaterThan(2_500);
   }
 
   /** A transactional producer, and a librdkafka consumer whose commits all have offset 2. */
@@ -607,8 +626,11 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
 
   @Override
   public void onFrame(ByteBuffer frame) {
-    errors.add(
-        KafkaRequests.getError(AbstractResponse.parseResponse(frame, pendingHeaders.remove())));
+    AbstractResponse response = AbstractResponse.parseResponse(frame, pendingHeaders.remove());
+    if (response.data() instanceof ConsumerGroupHeartbeatResponseData heartbeat) {
+      heartbeatIntervalMillis = heartbeat.heartbeatIntervalMs();
+    }
+    errors.add(KafkaRequests.getError(response));
   }
 
   @Override

@@ -284,10 +284,27 @@ final class MembershipHandler {
                         .executeHeartbeat(
                             data,
                             request.getConnection().isJavaClient(),
-                            () -> applyHeartbeat(groups, data));
+                            () -> setHeartbeatInterval(applyHeartbeat(groups, data)));
                   },
                   storeFencing(coordinator, data, result)));
     }
+  }
+
+  /**
+   * librdkafka reconnects if a heartbeat is unanswered for one interval, and then repeats its
+   * commits out of order. So its interval must exceed the wait of an {@link OffsetChange} ahead of
+   * it.
+   */
+  private CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord>
+      setHeartbeatInterval(
+          CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord> result) {
+    if (request.getConnection().isLibrdkafka()) {
+      result
+          .response()
+          .setHeartbeatIntervalMs(
+              GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_DEFAULT);
+    }
+    return result;
   }
 
   private CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord> applyHeartbeat(
