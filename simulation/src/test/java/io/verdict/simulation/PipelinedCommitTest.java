@@ -538,18 +538,17 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
   }
 
-  @ParameterizedTest
-  @CsvSource({"2, 2", "3, 30"})
-  void equalCommitsSucceedAgainAfterTheLastConflict(long transactionOffset, int durationSeconds) {
+  @Test
+  void ambiguousCommitOfTheStoredOffsetSucceeds() {
     Pipeline pipeline = new Pipeline(/* isMember= */ true);
     pipeline.sendConflictingCommit(1);
-    pipeline.writeOffset(transactionOffset);
+    pipeline.sendCommits(1);
+    awaitLastError();
+    pipeline.writeOffset(2);
     pipeline.commitTransaction();
+    scenario.runFor(Duration.ofMillis(100));
 
-    for (int index = 0; index < durationSeconds * 10; index++) {
-      pipeline.sendCommits(1);
-      scenario.runFor(Duration.ofMillis(100));
-    }
+    pipeline.sendCommits(1);
 
     assertThat(awaitLastError()).isEqualTo(Errors.NONE);
     assertThat(fetchOffset(pipeline.client)).isEqualTo(2);

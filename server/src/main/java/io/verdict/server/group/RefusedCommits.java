@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.jspecify.annotations.Nullable;
 
@@ -69,17 +68,7 @@ final class RefusedCommits implements ConnectionAttachment {
     }
     long minRefusalNanos = arrivalNanos - timing.getCommitRetryTimeoutNanos();
     expectedRetries.removeIf(retry -> retry.refusalNanos() < minRefusalNanos);
-    // Refusals of equal calls would otherwise pass a position on for longer than any call lasts.
-    long minFirstArrivalNanos =
-        arrivalNanos
-            - MAX_ATTEMPT_COUNT
-                * (timing.getContendedCommitTimeoutNanos() + timing.getCommitRetryTimeoutNanos());
-    Predicate<Retry> isOutdated =
-        retry ->
-            retry.attempt().isAmbiguous()
-                && retry.attempt().firstArrivalNanos() < minFirstArrivalNanos;
-    expectedRetries.removeIf(isOutdated);
-    possibleRetries.removeIf(isOutdated.or(retry -> retry.refusalNanos() < minRefusalNanos));
+    possibleRetries.removeIf(retry -> retry.refusalNanos() < minRefusalNanos);
     if (expectedRetries.isEmpty() && possibleRetries.isEmpty()) {
       return Attempt.createFirst(arrivalNanos);
     }
