@@ -543,10 +543,9 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
     Pipeline pipeline = new Pipeline(/* isMember= */ true);
     pipeline.sendConflictingCommit(1);
     pipeline.sendCommits(1);
-    awaitLastError();
+    scenario.runFor(Duration.ofMillis(20));
     pipeline.writeOffset(2);
     pipeline.commitTransaction();
-    scenario.runFor(Duration.ofMillis(100));
 
     pipeline.sendCommits(1);
 
