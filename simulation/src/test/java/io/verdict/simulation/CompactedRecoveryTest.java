@@ -43,6 +43,7 @@ class CompactedRecoveryTest {
   private final Scenario scenario = Scenario.startClusterWithSmallAppends(5, VALUE_BYTES);
   private final OutcomeClients clients = new OutcomeClients(scenario);
   private int groupId;
+  private boolean dropsFirstChunk;
 
   @ParameterizedTest
   @CsvSource({"0, 3, 4", "0, 4, 3", "1, 3, 4", "1, 4, 3"})
@@ -82,6 +83,31 @@ class CompactedRecoveryTest {
         .filteredOn(survivor -> survivor.logState() == LogState.INCOMPLETE)
         .extracting(Survivor::groupId)
         .containsExactly(groupId);
+  }
+
+  @Test
+  @ExpectedToFail("recover-prefers-incomplete-compacted-replica: no chunk proves the missing range")
+  void prefersACompleteSurvivorToOneWithoutAnyChunk() throws IOException {
+    List<SimulatedNode> hosts = createTopic(5, 0);
+    hosts.get(3).killProcess();
+    dropsFirstChunk = true;
+    interruptCopyAfterFirstChunk(hosts.get(4));
+    scenario.simulation.monitor.excludeNode(hosts.get(4));
+
+    recoverWithout(hosts.subList(0, 3));
+
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @Test
+  @ExpectedToFail("restarted-full-follower-counts-as-incomplete: a full survivor does not recover")
+  void recoversFromASurvivorWhoseDiskIsStillFull() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 1);
+    fillDisk(hosts.get(2));
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
   }
 
   @Test
@@ -313,7 +339,7 @@ class CompactedRecoveryTest {
           if (append.entries().stream().anyMatch(entry -> entry.payload().length > VALUE_BYTES)) {
             firstChunkIndex.accumulateAndGet(append.previousIndex(), Math::min);
           }
-          return append.previousIndex() > firstChunkIndex.get()
+          return append.previousIndex() > firstChunkIndex.get() - (dropsFirstChunk ? 1 : 0)
               ? SimulatedNetwork.Interceptor.DROP
               : 0;
         });

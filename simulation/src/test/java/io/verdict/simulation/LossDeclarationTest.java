@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When and in which version a loss is declared, and what it refuses until it is acknowledged. */
 class LossDeclarationTest {
@@ -103,6 +104,15 @@ class LossDeclarationTest {
         .isInstanceOf(Aborted.class);
     assertThat(clients.resolveHandle(producer.beginTransaction().getHandle()))
         .isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  @ExpectedToFail("idle-producer-reports-new-key-as-lost: a transactional id keeps its lost epoch")
+  void transactionalIdThatWasIdleThroughARestoreGetsAFinalOutcome() throws IOException {
+    var producer = openProducerBeforeRestore("checkout");
+
+    assertThat(clients.waitFor(producer.commitTransactionAsync(producer.beginTransaction())))
+        .isInstanceOfAny(Committed.class, Aborted.class);
   }
 
   /** The producer learns of the loss only from its first attempt. */

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compaction and the deletion of records, with transactions and failures. */
 class CompactionTest {
@@ -361,20 +362,7 @@ class CompactionTest {
   /** A recovery from that follower would serve the chunk's overwritten value as the latest. */
   @Test
   void fullFollowerDeletesNoWriteAboveAChunkThatItKeeps() {
-    cluster.restartWithProductionStorage();
-    topic.configureTopic("min.compaction.lag.ms", "60000");
-    topic.appendRecords("a=old");
-    cluster.runForMillis(50_000);
-    topic.appendRecords("a=new");
-    topic.runCompaction();
-    topic.configureTopic("min.compaction.lag.ms", "3600000");
-    topic.appendRecords("b=1");
-    cluster.nodes.get(2).disk.limitUsableBytes(64 << 20);
-    topic.runCompaction();
-    assertThat(topic.getCompactedLog().getEndOffset()).isEqualTo(1);
-
-    topic.deleteRecords(2);
-    topic.runCompaction();
+    deleteOverwriteBeforeItsKeysChunk("new");
     assertThat(cluster.nodes.get(2).findPartition().getFirstWriteOffset()).isEqualTo(1);
     topic.deleteRecords(3);
     topic.runCompaction();
@@ -396,6 +384,30 @@ class CompactionTest {
     cluster.runForMillis(45_000);
 
     assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+  }
+
+  @Test
+  @ExpectedToFail("full-follower-keeps-records-before-expired-chunk: a later chunk retains them")
+  void fullFollowerFreesDeletedWritesWithinTheCompactionLag() {
+    deleteOverwriteBeforeItsKeysChunk("x".repeat(200_000));
+    assertThat(topic.getLogBytes(2)).isLessThan(200_000);
+  }
+
+  private void deleteOverwriteBeforeItsKeysChunk(String value) {
+    cluster.restartWithProductionStorage();
+    topic.configureTopic("min.compaction.lag.ms", "60000");
+    topic.appendRecords("a=old");
+    cluster.runForMillis(50_000);
+    topic.appendRecords("a=" + value);
+    topic.runCompaction();
+    topic.configureTopic("min.compaction.lag.ms", "3600000");
+    topic.appendRecords("b=1");
+    cluster.nodes.get(2).disk.limitUsableBytes(64 << 20);
+    topic.runCompaction();
+    assertThat(topic.getCompactedLog().getEndOffset()).isEqualTo(1);
+
+    topic.deleteRecords(2);
+    topic.runCompaction();
   }
 
   private void assertFullFollowerDeletes(String policy) {
