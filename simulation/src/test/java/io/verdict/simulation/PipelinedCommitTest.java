@@ -554,6 +554,25 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   }
 
   @Test
+  void commitOfTheStoredOffsetIsRefusedWhileAnotherRetryIsDue() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    OffsetCommitRequestData other = pipeline.commit.duplicate();
+    other.topics().get(0).partitions().get(0).setCommittedOffset(6);
+    pipeline.sendConflictingCommit(1);
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(2);
+    pipeline.commitTransaction();
+
+    sendRequest(pipeline.socket, other);
+    pipeline.sendCommits(1);
+    awaitLastError();
+
+    assertThat(errors)
+        .endsWith(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  @Test
   void librdkafkasHeartbeatIntervalExceedsTheLongestWaitOfACommit() {
     Pipeline pipeline = new Pipeline(/* isMember= */ false);
     sendRequest(

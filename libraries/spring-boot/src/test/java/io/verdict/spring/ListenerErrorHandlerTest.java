@@ -237,6 +237,30 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
+  @ExpectedToFail("spring-unrelated-commit-skips-aborted-records: the call's thread began nothing")
+  void redeliversABatchWhoseTransactionAbortedOnAnotherThread() throws InterruptedException {
+    onRecord =
+        () ->
+            CompletableFuture.runAsync(
+                    () -> ListenerCall.getCurrentCall().hasBegunTransaction = true)
+                .join();
+    var record = new ConsumerRecord<>("orders", 0, 1, "key", "value");
+    runListener(
+        BatchListener.class, new BatchListenerFailedException("Failed", abort, record), () -> {});
+    assertThat(processedOffsets).hasSize(15);
+  }
+
+  @Test
+  @ExpectedToFail("spring-dead-letter-abort-duplicates-records: the container retains and seeks")
+  void nonSeekingHandlerRepeatsNoRecordIfItsOwnFailureIsRolledBack() throws InterruptedException {
+    AtomicInteger abortCount = new AtomicInteger();
+    enableTransactions(
+        /* seeksAfterError= */ false, () -> isFailing && abortCount.incrementAndGet() == 1);
+    runListener(RecordListener.class, new IllegalStateException(), () -> {});
+    assertThat(processedOffsets).doesNotHaveDuplicates();
+  }
+
+  @Test
   void nonSeekingHandlerCausesNoRollbackForTheListenersOwnFailure() throws InterruptedException {
     List<Exception> rollbackCauses = new CopyOnWriteArrayList<>();
     factory.setAfterRollbackProcessor(

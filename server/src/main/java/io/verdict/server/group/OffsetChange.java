@@ -47,6 +47,7 @@ final class OffsetChange<T> {
   private final boolean isRetriedInBackground;
   private final RefusedCommits refusedCommits;
   private final RefusedCommits.Attempt attempt;
+  private final boolean expectsOtherRetry;
 
   /** The coordinator's loop sets this and {@link #needsWait}. */
   private volatile boolean hasConflict;
@@ -87,6 +88,8 @@ final class OffsetChange<T> {
         commit == null
             ? RefusedCommits.Attempt.createFirst(arrivalNanos)
             : refusedCommits.identifyAttempt(commit, arrivalNanos, timing);
+    expectsOtherRetry =
+        commit != null && attempt.mayBeRetry() && refusedCommits.expectsOtherRetry(commit);
     // The connection's bounds do not apply to an earlier attempt.
     earliestSendNanos = attempt.mayBeRetry() ? Long.MIN_VALUE : sendTime.pollEarliestSendNanos();
   }
@@ -157,7 +160,8 @@ final class OffsetChange<T> {
           && record.key() instanceof OffsetCommitKey key
           && contention.mayBeSupersededByItsApplication(
               key, sessionId, attempt.firstArrivalNanos())) {
-        if (!isAlreadyStored(groups, key, record)) {
+        // Without a write, a new call would not supersede the retry of an earlier one.
+        if (expectsOtherRetry || !isAlreadyStored(groups, key, record)) {
           refusedPartitions.add(new TopicPartition(key.topic(), key.partition()));
         }
       } else {

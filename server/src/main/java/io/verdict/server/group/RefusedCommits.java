@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,13 @@ final class RefusedCommits implements ConnectionAttachment {
     // If this request is a new call, the retry is still due, and the two exchange positions.
     addPossibleRetry(requestHash, arrivalNanos, retry.refusalNanos());
     return retry.attempt();
+  }
+
+  /** Returns whether the retry of a commit that differs from {@code commit} may still arrive. */
+  boolean expectsOtherRetry(OffsetCommitRequestData commit) {
+    long requestHash = GroupConflicts.hashResource(commit);
+    return Stream.concat(expectedRetries.stream(), possibleRetries.stream())
+        .anyMatch(retry -> retry.requestHash() != requestHash);
   }
 
   private @Nullable Retry pollRetry(long requestHash, long arrivalNanos, long backoffNanos) {

@@ -1,0 +1,7 @@
+# A Spring error handler that does not seek repeats a poll after a rollback (open)
+
+- **Found by:** an independent reviewer of earlier fixes.
+- **Showed:** an outage during a dead letter's send committed 39 orders twice.
+- **Cause:** after the listener's own exception the container retains the poll, and the rollback also seeks.
+- **Attempt:** seeking after every failure removed it, but [stalled a partition](bug-spring-nonseeking-handler-recovers-record-forever.md).
+- **Test:** `ListenerErrorHandlerTest.nonSeekingHandlerRepeatsNoRecordIfItsOwnFailureIsRolledBack`, expected to fail.

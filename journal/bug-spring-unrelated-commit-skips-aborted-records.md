@@ -1,0 +1,7 @@
+# A Spring batch listener that names a record can skip aborted ones (open)
+
+- **Found by:** an independent reviewer of earlier fixes.
+- **Showed:** 20 orders were lost if the call also committed an audit record, or ran its transaction on another thread. With one transaction per 15 records, 5 were.
+- **Cause:** the starter cannot tell which input belongs to the aborted transaction, so it trusts the named record.
+- **Attempts:** [the stack trace](bug-spring-per-record-transactions-duplicate-batch.md) caused duplicates. The thread's transactions, which replaced it, miss these cases.
+- **Test:** `ListenerErrorHandlerTest.redeliversABatchWhoseTransactionAbortedOnAnotherThread`, expected to fail.

@@ -1,0 +1,7 @@
+# A commit of the stored offset was undone by an earlier commit's retry
+
+- **Found by:** an independent reviewer of earlier fixes.
+- **Showed:** after a successful rewind to offset 20, a librdkafka group ended at 60. No release had this bug.
+- **Cause:** [that commit writes nothing](bug-equal-commit-refusals-never-end.md), so it did not supersede the retry of 60.
+- **Fix:** it is refused while the connection expects the retry of a different commit.
+- **Test:** `PipelinedCommitTest.commitOfTheStoredOffsetIsRefusedWhileAnotherRetryIsDue`.
