@@ -5,3 +5,4 @@
 - **Cause:** [that commit writes nothing](bug-equal-commit-refusals-never-end.md), so it did not supersede the retry of 60.
 - **Fix:** it is refused while the connection expects the retry of a different commit.
 - **Test:** `PipelinedCommitTest.commitOfTheStoredOffsetIsRefusedWhileAnotherRetryIsDue`.
+- **Open:** its script still fails, in 1 of 908 rounds instead of 74 of 404. A build without either change fails in 2 of 930. That cause is unknown.
