@@ -1,14 +1,19 @@
-# An outage counted towards a native transaction's timeout
+# An outage counts towards a native transaction's timeout (extension undone)
 
 - **Found by:** the developer who fixed [the same for stock transactions](bug-outage-counts-towards-stock-timeout.md).
-- **Showed:** a flushed transaction with a timeout of 60 s was `ABORTED` after a controller outage of 90 s. The answer was true and final,
-  but promise 6 says that the timeout continues with the time that remained.
-- **Cause:** the producer and the partitions kept a fixed deadline.
-- **Fix:** the producer extends its deadline while the shard or a participant has no quorum, but not by its own pauses. `TimeoutSuspender` includes native
-  transactions, except one that has voted or has exceeded its blocking timeout.
-- **Cost:** after an outage, a running producer's abandoned transaction blocks readers for its remaining time. Their bound holds, because an available partition
-  with an available shard ignores the producer's extensions, and the producer ignores a single broker's pauses.
-- **Limits:** those of stock transactions. An outage also counts while a flush or a commit call waits: nothing else ends a flush, and promise 1 bounds a commit.
-  A producer cannot tell its own isolation from an outage, so that extends a transaction without flushed records. Released clients keep their fixed deadline.
-- **Tests:** `NativeTransactionTimeoutTest`. The independent check's `EXPIRED_COMMIT` required the old behaviour; it now subtracts the declared outages, and nothing else.
-  An independent reviewer judged that weaker: a declared outage includes time with a quorum, in which a late commit goes unnoticed. No stricter form has been built.
+- **Showed:** a flushed transaction with a timeout of 60 s was `ABORTED` after a controller outage of 90 s. The answer was true and final.
+  The brief, the client guide and the independent check require it, but the guarantees said that a timeout continues with the time that remained.
+- **Tried:** the producer and the partitions extended the deadline while they saw no quorum (0af922c9). The independent check's `EXPIRED_COMMIT`
+  forbids such a commit, and was changed to subtract the declared outages (0c339cda).
+
+## The extension let expired transactions commit
+
+- **Found by:** an independent reviewer judged the check weaker, because a declared outage includes time with a quorum. The developer who restored it found what it hid.
+- **Showed:** a producer was isolated for 40 s from a healthy cluster. Its transaction, with a timeout of 60 s, committed 80 s after its begin. No release has this bug.
+- **Cause:** a producer cannot tell its own isolation from an outage, and learns of an outage's end only after it has reconnected.
+  So no allowance in the check could be exact either.
+- **Fix:** the extension and the change of the check are reverted. The two statements cannot both hold, and the brief's prevails: a transaction older than its timeout is aborted.
+  The guarantees now say that only a stock transaction's timeout excludes outages, because Flink loses a checkpoint if that one aborts.
+- **Cost:** as in release 0.2, a native transaction that stays open through a long outage aborts, and the application repeats it.
+- **Tests:** `NativeTransactionTimeoutTest.includesAnIsolationOfTheProducer`, and four cases that required the extension and now require the abort.
+  `CorruptedHistoryTest.detectsAnExpiredCommitAfterAnOutage` and `detectsAnExpiredCommitDuringAnOutage` cover each kind of outage. All failed before the revert.

@@ -169,15 +169,6 @@ public final class Transaction {
     }
   }
 
-  /** Excludes an outage from the timeout, unless a commit call has started. */
-  void extendDeadline(long outageNanos) {
-    synchronized (lock) {
-      if (commitCall == null && deadlineNanos != Long.MAX_VALUE) {
-        deadlineNanos += outageNanos;
-      }
-    }
-  }
-
   /** Returns false if {@code buffer.memory} is exhausted. An aborted transaction drops records. */
   boolean bufferRecord(SerializedRecord record) {
     synchronized (lock) {

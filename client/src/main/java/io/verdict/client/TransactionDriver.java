@@ -50,9 +50,6 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
   private final ArrayDeque<KeyedCommitCall> callsAwaitingRetry = new ArrayDeque<>();
   private long lastPingNanos;
 
-  /** In active time, because a pause of this process ages the evidence without being an outage. */
-  private long lastTickNanos;
-
   /**
    * Records that the application has handed over.
    *
@@ -76,7 +73,6 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     this.view = view;
     this.registry = registry;
     this.epochKeeper = epochKeeper;
-    lastTickNanos = loop.getActiveNanos();
     destinations = new BrokerDestinations(view, registry);
     partitioner = new RecordPartitioner(view, destinations, encoder, loop.getRandom());
     writeSender = new WriteSender(loop, view, this);
@@ -185,14 +181,8 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       call.expireAtDeadline();
     }
     List<Transaction> transactions = registry.getTransactions();
-    long elapsedNanos = loop.getActiveNanos() - lastTickNanos;
-    lastTickNanos += elapsedNanos;
     for (Transaction transaction : transactions) {
       if (!transaction.progress.abortSent) {
-        // Only the timeout bounds the wait of a flush.
-        if (transaction.progress.pendingWriteCount == 0 && !hasAllQuorums(transaction)) {
-          transaction.extendDeadline(elapsedNanos);
-        }
         checkDeadlines(transaction, nowNanos);
       }
     }
@@ -292,14 +282,6 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
         }
       }
     }
-  }
-
-  private boolean hasAllQuorums(Transaction transaction) {
-    return view.hasQuorum(GroupIds.getShardGroupId(transaction.id.shard()))
-        && transaction.progress.participants.stream()
-            .allMatch(
-                groupId ->
-                    view.hasQuorum(groupId) || view.getMetadata().isPartitionDeleted(groupId));
   }
 
   /** Metadata that shows a recreated topic also shows that its predecessor is deleted. */

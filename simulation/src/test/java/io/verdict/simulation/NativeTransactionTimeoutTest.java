@@ -39,23 +39,23 @@ class NativeTransactionTimeoutTest {
   }
 
   @Test
-  void commitsAfterAnOutageBeyondItsTimeout() {
+  void abortsAfterAnOutageBeyondItsTimeout() {
     Transaction transaction = clients.flushTransaction(producer);
     stopMajority(scenario.cluster.controllers, ofSeconds(90));
 
-    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
+    assertTimedOut(transaction);
   }
 
   @Test
-  void commitsAfterAPartitionOutageBeyondItsTimeout() {
+  void abortsAfterAPartitionOutageBeyondItsTimeout() {
     Transaction transaction = clients.flushTransaction(producer);
     stopMajority(scenario.cluster.brokers, ofSeconds(90));
 
-    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
+    assertTimedOut(transaction);
   }
 
   @Test
-  void commitsAfterAPauseOfEachControllerMajority() {
+  void abortsAfterAPauseOfEachControllerMajority() {
     Transaction transaction = clients.flushTransaction(producer);
     for (SimulatedNode survivor : scenario.cluster.controllers) {
       scenario.cluster.controllers.stream()
@@ -64,19 +64,30 @@ class NativeTransactionTimeoutTest {
       scenario.runFor(ofSeconds(95));
     }
 
-    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
+    assertTimedOut(transaction);
   }
 
   @Test
-  void releasesReadersAfterTheTimeThatRemained() {
+  void releasesReadersAfterAnOutageInWhichItsTimeoutElapsed() {
     Transaction transaction = clients.flushTransaction(producer);
     scenario.runFor(ofSeconds(40));
-    stopMajority(scenario.cluster.controllers, ofSeconds(90));
     assertThat(getLastStableOffset()).isZero();
 
-    scenario.runFor(ofSeconds(15));
+    stopMajority(scenario.cluster.controllers, ofSeconds(90));
 
     assertThat(getLastStableOffset()).isPositive();
+    assertTimedOut(transaction);
+  }
+
+  @Test
+  void includesAnIsolationOfTheProducer() {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, new ProducerRecord<>("outcomes", "order"));
+    scenario.network.isolateHost("application");
+    scenario.runFor(ofSeconds(40));
+    scenario.network.healLinks();
+    scenario.runFor(ofSeconds(40));
+
     assertTimedOut(transaction);
   }
 
@@ -159,6 +170,7 @@ class NativeTransactionTimeoutTest {
         .isInstanceOfSatisfying(
             Aborted.class,
             aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.TIMED_OUT));
+    assertThat(clients.resolveHandle(transaction.getHandle())).isInstanceOf(Aborted.class);
   }
 
   private Outcome commitTransaction(Transaction transaction) {

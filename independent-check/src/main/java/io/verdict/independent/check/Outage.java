@@ -4,7 +4,6 @@ import io.verdict.independent.history.Interval;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.LongStream;
 
 /** A period in which the operator of the test made a quorum unreachable for the recorder. */
 record Outage(Kind kind, Interval interval) {
@@ -38,21 +37,13 @@ record Outage(Kind kind, Interval interval) {
 
   /** Returns the longest part of {@code wait} that none of {@code sortedOutages} interrupts. */
   static long getLongestAvailableMicros(Interval wait, List<Outage> sortedOutages) {
-    return streamAvailableMicros(wait, sortedOutages).max().orElseThrow();
-  }
-
-  /** Returns the duration of {@code wait} outside {@code sortedOutages}. */
-  static long getTotalAvailableMicros(Interval wait, List<Outage> sortedOutages) {
-    return streamAvailableMicros(wait, sortedOutages).sum();
-  }
-
-  private static LongStream streamAvailableMicros(Interval wait, List<Outage> sortedOutages) {
-    LongStream.Builder durations = LongStream.builder();
+    long longestMicros = 0;
     long startMicros = wait.startMicros();
     for (Outage outage : sortedOutages) {
-      durations.add(Math.min(wait.endMicros(), outage.interval().startMicros()) - startMicros);
+      long endMicros = Math.min(wait.endMicros(), outage.interval().startMicros());
+      longestMicros = Math.max(longestMicros, endMicros - startMicros);
       startMicros = Math.max(startMicros, outage.interval().endMicros());
     }
-    return durations.add(wait.endMicros() - startMicros).build().map(micros -> Math.max(micros, 0));
+    return Math.max(longestMicros, wait.endMicros() - startMicros);
   }
 }

@@ -98,9 +98,7 @@ final class TimingChecks {
   }
 
   private void checkDelivered(Submission submission, List<Delivery> received) {
-    long ageMicros =
-        Outage.getTotalAvailableMicros(
-            new Interval(submission.beginMicros(), submission.endCall().startMicros()), outages);
+    long ageMicros = submission.endCall().startMicros() - submission.beginMicros();
     // A stock producer's timeout starts only when a broker has its first record.
     report.require(
         ageMicros <= timeoutMicros || !submission.ending().isNative(),

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Shows that every check can fail, and that a corruption triggers no unrelated check. */
@@ -35,15 +36,27 @@ class CorruptedHistoryTest {
     assertThat(history.findViolations()).isEmpty();
   }
 
-  @Test
-  void subtractsOnlyTheDurationOfAnOutageFromTheAgeOfACommit() {
+  @ParameterizedTest
+  @EnumSource(Outage.Kind.class)
+  void detectsAnExpiredCommitAfterAnOutage(Outage.Kind kind) {
     HistoryFixture history = new HistoryFixture();
-    history.first.begin = 6.9;
-    history.addOutage(Outage.Kind.ANY, 9, 9.05);
-    assertThat(history.findViolations()).containsExactly(Violation.EXPIRED_COMMIT);
-
-    history.addOutage(Outage.Kind.ANY, 10, 10.1);
+    history.addOutage(kind, 7.1, 9.9);
+    history.first.begin = 7;
     assertThat(history.findViolations()).isEmpty();
+
+    history.first.begin = 6.999;
+    assertThat(history.findViolations()).containsExactly(Violation.EXPIRED_COMMIT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Outage.Kind.class)
+  void detectsAnExpiredCommitDuringAnOutage(Outage.Kind kind) {
+    HistoryFixture history = new HistoryFixture();
+    history.addOutage(kind, 1, 20);
+    assertThat(history.findViolations()).doesNotContain(Violation.EXPIRED_COMMIT);
+
+    history.first.begin = 6.999;
+    assertThat(history.findViolations()).contains(Violation.EXPIRED_COMMIT);
   }
 
   @ParameterizedTest

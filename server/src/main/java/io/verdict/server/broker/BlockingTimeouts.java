@@ -42,7 +42,6 @@ final class BlockingTimeouts {
         context.deferrals().recordEvent(DeferralEvent.BLOCKING_TIMEOUT);
         // The monitor repeats the request for an expired transaction.
         blocker.deadlineNanos = nowNanos;
-        blocker.hasExceededBlockingTimeout = true;
         context.monitor().inquireOutcome(leader, blocker.id, AbortReason.TIMED_OUT);
       }
     }

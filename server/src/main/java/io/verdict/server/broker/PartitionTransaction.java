@@ -22,7 +22,6 @@ final class PartitionTransaction {
   final long openNanos;
 
   long deadlineNanos;
-  boolean hasExceededBlockingTimeout;
   Status status = Status.OPEN;
 
   /** The size of the batches applied since then. */
@@ -151,11 +150,6 @@ final class PartitionTransaction {
   boolean isCommitAttempt() {
     return hasVoted
         && TimeUnit.MILLISECONDS.toNanos(loggedTimeoutMillis) < PromiseLimits.COMMIT_NANOS;
-  }
-
-  /** A commit call has a fixed duration, and an outage must not revoke a blocking timeout. */
-  boolean canSuspendTimeout() {
-    return !hasVoted && !hasExceededBlockingTimeout;
   }
 
   boolean hasKnownTimeout() {

@@ -8,9 +8,9 @@ import io.verdict.protocol.timing.ReplicationTiming;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Extends the deadlines of transactions by the time in which they could not commit: while their
- * partition or their shard had no quorum, or this loop was paused. Followers do so too, since a
- * logged remaining timeout only ever shortens a deadline.
+ * Extends the deadlines of stock transactions by the time in which they could not commit: while
+ * their partition or their shard had no quorum, or this loop was paused. Followers do so too, since
+ * a logged remaining timeout only ever shortens a deadline.
  */
 final class TimeoutSuspender {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -41,7 +41,7 @@ final class TimeoutSuspender {
                 > new ReplicationTiming(cluster.getTiming()).getBrokerTimeoutNanos();
     for (Partition partition : partitions) {
       for (PartitionTransaction transaction : partition.getState().getUndecidedTransactions()) {
-        if (transaction.canSuspendTimeout()) {
+        if (!transaction.isNative) {
           // The metadata counts replicas that are no voters yet, so a leader's own view prevails.
           boolean isAvailable =
               (partition.getReplica().hasQuorum() || cluster.hasQuorum(partition.getGroupId()))

@@ -213,8 +213,7 @@ final class TransactionMonitor {
       watch.leader.confirmOpen(watch.transaction);
     }
     // Applying the entry would cancel an extension that TimeoutSuspender makes in between.
-    boolean isSuspended =
-        watch.transaction.canSuspendTimeout() && !cluster.hasQuorum(getShardGroupId(watch));
+    boolean isSuspended = !watch.transaction.isNative && !cluster.hasQuorum(getShardGroupId(watch));
     if (watch.abortReason == null
         && !isSuspended
         && watch.transaction.hasKnownTimeout()
