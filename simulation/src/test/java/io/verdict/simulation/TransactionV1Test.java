@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.server.broker.Partition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -189,6 +190,25 @@ class TransactionV1Test {
     assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortSucceedsAfterAnAddRequestWithoutAQuorum(boolean addsOffsets) {
+    callWithoutQuorum(
+        addsOffsets ? epoch.createAddOffsets(GROUP_ID) : epoch.createAddPartition(PARTITION));
+
+    assertThat(abortTransaction()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void abortFailsAfterAnAddRequestWithoutAQuorumAndACommitWithALostResponse() {
+    callWithoutQuorum(epoch.createAddPartition(PARTITION));
+    writeRecord();
+    assertThat(commitTransaction()).isEqualTo(Errors.NONE);
+    client.connections.closeConnections();
+
+    assertThat(abortTransaction()).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
   @Test
   void abortFailsAfterADelayedRepetitionOfAnAddAndACommitWithALostResponse() {
     client.connections.closeConnections();
@@ -345,6 +365,21 @@ class TransactionV1Test {
     return ((MetadataResponse) client.callCoordinator(CoordinatorType.GROUP, GROUP_ID, request))
         .brokersById()
         .keySet();
+  }
+
+  /** Sends {@code request} while all controllers are down, and then reconnects. */
+  private void callWithoutQuorum(ApiMessage request) {
+    scenario.cluster.controllers.forEach(SimulatedNode::killProcess);
+    List<Errors> errors = new ArrayList<>();
+    client.connections.sendToCoordinator(
+        CoordinatorType.TRANSACTION,
+        TRANSACTIONAL_ID,
+        request,
+        (error, response) -> errors.add(error));
+    scenario.runFor(DELAY);
+    assertThat(errors).hasSize(1).doesNotContain(Errors.NONE);
+    client.connections.closeConnections();
+    scenario.cluster.controllers.forEach(SimulatedNode::startProcess);
   }
 
   private void commitWithDelayedBatch() {

@@ -43,6 +43,7 @@ final class TransactionV1Handler {
   private static final Errors OUTCOME_UNKNOWN = Errors.INVALID_TXN_STATE;
 
   private final KafkaLoop loop;
+  private final TransactionStartQueue startQueue;
 
   /**
    * The result of a read for a connection.
@@ -68,6 +69,7 @@ final class TransactionV1Handler {
 
   TransactionV1Handler(KafkaLoop loop) {
     this.loop = loop;
+    startQueue = new TransactionStartQueue(loop);
   }
 
   /** Produce checks the partitions, and the permission to write to them. */
@@ -98,13 +100,13 @@ final class TransactionV1Handler {
       // Its first write is refused, in a response that has room for the reason.
       reply.accept(Errors.NONE);
     } else if (!CoordinatorRequests.isCoordinator(loop)) {
-      reply.accept(Errors.NOT_COORDINATOR);
+      refuseAddRequest(request, kafkaProducerId, Errors.NOT_COORDINATOR, reply);
     } else {
       readTransaction(
           request,
           transactionalId,
           kafkaProducerId,
-          reply,
+          error -> refuseAddRequest(request, kafkaProducerId, error, reply),
           current -> {
             getState(request).binding =
                 new Binding(kafkaProducerId, current, /* isExact= */ true, getNowNanos());
@@ -115,6 +117,21 @@ final class TransactionV1Handler {
             }
           });
     }
+  }
+
+  /**
+   * The client closes the connection after this refusal, and may next abort. Only this connection
+   * shows that the request followed the previous commit, and so began the next transaction.
+   */
+  private void refuseAddRequest(
+      KafkaRequest request, long kafkaProducerId, Errors error, Consumer<Errors> reply) {
+    Binding committed = getState(request).committed;
+    if (committed != null && committed.kafkaProducerId() == kafkaProducerId) {
+      startQueue.registerStart(
+          createRegistration(
+              kafkaProducerId, committed.transaction().sequence() + 1, /* hasBegun= */ true));
+    }
+    reply.accept(error);
   }
 
   /**
@@ -141,28 +158,37 @@ final class TransactionV1Handler {
                 && committed.transaction().sequence() + 1 == current.sequence());
     Errors result =
         hasBegun || current.sequence() == 0 ? Errors.NONE : Errors.CONCURRENT_TRANSACTIONS;
-    var registration =
-        new TransactionRegistration(
-            id,
-            /* hasWrites= */ false,
-            new int[0],
-            KafkaProducerId.decodeId(kafkaProducerId).getTimeoutMillis(),
-            hasBegun);
+    var registration = createRegistration(kafkaProducerId, current.sequence(), hasBegun);
     if (request.getHeader().apiKey() == ApiKeys.ADD_OFFSETS_TO_TXN) {
       loop.shards.registerTransaction(
           registration,
-          error ->
-              reply.accept(
-                  error == ErrorCode.NO_QUORUM || error == ErrorCode.DISK_FULL
-                      ? Errors.COORDINATOR_NOT_AVAILABLE
-                      : result));
+          error -> {
+            if (hasBegun) {
+              startQueue.handleResult(registration, error);
+            }
+            reply.accept(
+                error == ErrorCode.NO_QUORUM || error == ErrorCode.DISK_FULL
+                    ? Errors.COORDINATOR_NOT_AVAILABLE
+                    : result);
+          });
       return;
     }
     if (hasBegun) {
       // No outcome depends on this record, so the client does not wait for it.
-      loop.shards.registerTransaction(registration, error -> {});
+      startQueue.registerStart(registration);
     }
     reply.accept(result);
+  }
+
+  private TransactionRegistration createRegistration(
+      long kafkaProducerId, long sequence, boolean hasBegun) {
+    KafkaProducerId producer = KafkaProducerId.decodeId(kafkaProducerId);
+    return new TransactionRegistration(
+        producer.toTransactionId(sequence, loop.shards.getShardCount()),
+        /* hasWrites= */ false,
+        new int[0],
+        producer.getTimeoutMillis(),
+        hasBegun);
   }
 
   void endTransaction(KafkaRequest request, EndTxnRequestData data) {
