@@ -16,6 +16,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -46,6 +48,7 @@ final class PendingSends {
   /** Held while callbacks run. It is taken before this object's monitor. */
   private final Object callbackLock = new Object();
 
+  private final AtomicBoolean hasUnconfirmedWrite = new AtomicBoolean();
   private final Deque<Send> sends = new ArrayDeque<>();
   private int recordCount;
   private boolean isSealed;
@@ -174,6 +177,11 @@ final class PendingSends {
     completeSends(Integer.MAX_VALUE, List.of(), failure);
   }
 
+  /** The result retains no records. */
+  BooleanSupplier trackUnconfirmedWrite() {
+    return hasUnconfirmedWrite::get;
+  }
+
   void checkNotInCallback() {
     if (Thread.holdsLock(callbackLock)) {
       throw new IllegalStateException("A send's callback cannot flush or end its transaction");
@@ -205,9 +213,11 @@ final class PendingSends {
         return;
       }
       endIndex = recordCount;
+      hasUnconfirmedWrite.set(true);
       written = producer.flushTransactionAsync(transaction);
     }
     Throwable failure = awaitFailure(written);
+    hasUnconfirmedWrite.set(failure != null && !transaction.hasRejectedRecord());
     synchronized (this) {
       if (isSealed) {
         return;

@@ -19,6 +19,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -329,6 +330,14 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   /** Returns whether to go on resolving the current transaction after {@code max.block.ms}. */
   protected boolean resolvesWithoutTimeout() {
     return false;
+  }
+
+  /**
+   * Returns a test of whether the cluster has neither acknowledged nor rejected a write that the
+   * current transaction's sends wait for. An abort does not change its result.
+   */
+  protected final BooleanSupplier trackUnconfirmedWrite() {
+    return getCurrentTransaction().sends().trackUnconfirmedWrite();
   }
 
   private FinalOutcome resolveOutcome(CurrentTransaction ending, Outcome outcome, long startNanos) {

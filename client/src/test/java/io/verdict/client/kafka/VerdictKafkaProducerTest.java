@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class VerdictKafkaProducerTest {
@@ -214,6 +216,24 @@ class VerdictKafkaProducerTest {
       written.complete(null);
 
       assertThat(send).succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsAWriteAsUnconfirmedUnlessItSucceeded(boolean isWritten) {
+    nativeProducer =
+        replaceFlush(
+            isWritten
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new IllegalStateException("Injected")));
+    try (var producer = beginTransaction(60_000)) {
+      BooleanSupplier hasUnconfirmedWrite = producer.trackUnconfirmedWrite();
+      producer.send(RECORD);
+      assertThat(hasUnconfirmedWrite.getAsBoolean()).as("During linger.ms").isFalse();
+      producer.flush();
+      producer.abortTransaction();
+      assertThat(hasUnconfirmedWrite.getAsBoolean()).isEqualTo(!isWritten);
     }
   }
 

@@ -4,11 +4,12 @@ import io.verdict.client.RefusedException;
 import io.verdict.client.VerdictException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ProducerFencedException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.log.LogAccessor;
@@ -30,7 +31,11 @@ final class ClusterFailures {
     }
     return failure instanceof RefusedException
         || failure instanceof ProducerFencedException
-        || (failure instanceof TimeoutException && failure.getCause() instanceof VerdictException)
+        || (failure instanceof KafkaException
+            && failure.getCause() instanceof VerdictException cause
+            && cause.isRetriable())
+        || (failure instanceof TimeoutException timeout
+            && ListenerCall.getCurrentCall().isSendTimeout(timeout))
         || (failure != null && isClusterFailure(failure.getCause()));
   }
 

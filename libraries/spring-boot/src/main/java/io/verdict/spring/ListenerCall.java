@@ -1,7 +1,10 @@
 package io.verdict.spring;
 
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.BatchInterceptor;
@@ -18,8 +21,26 @@ final class ListenerCall {
   boolean hasCommittedTransaction;
   boolean hasClusterFailure;
 
+  /** Refers to the transaction of the thread's latest send. */
+  BooleanSupplier hasUnconfirmedWrite = () -> false;
+
+  private @Nullable TimeoutException sendTimeout;
+
   static ListenerCall getCurrentCall() {
     return CURRENT.get();
+  }
+
+  /**
+   * Returns whether {@code timeout} ended a wait for the cluster. A future's timeout has no cause
+   * that shows this. A write explains only one timeout, and repeated calls return the same result.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isSendTimeout(TimeoutException timeout) {
+    if (hasUnconfirmedWrite.getAsBoolean()) {
+      sendTimeout = timeout;
+    }
+    hasUnconfirmedWrite = () -> false;
+    return timeout == sendTimeout;
   }
 
   /** Resets the state before each batch. */

@@ -4,14 +4,19 @@ import io.verdict.client.kafka.CommitInDoubtException;
 import io.verdict.client.kafka.VerdictKafkaProducer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
+import org.springframework.kafka.listener.KafkaMessageListenerContainer;
 import org.springframework.kafka.support.KafkaUtils;
 
 /** Keeps Spring from treating a commit in doubt as a rollback, and from skipping input. */
@@ -42,6 +47,12 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   }
 
   @Override
+  public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
+    ListenerCall.getCurrentCall().hasUnconfirmedWrite = trackUnconfirmedWrite();
+    return super.send(record, callback);
+  }
+
+  @Override
   public void sendOffsetsToTransaction(
       Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata groupMetadata) {
     super.sendOffsetsToTransaction(offsets, groupMetadata);
@@ -50,6 +61,8 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
 
   @Override
   public void commitTransaction() {
+    // From here on, the commit's outcome classifies a failure.
+    ListenerCall.getCurrentCall().hasUnconfirmedWrite = () -> false;
     try {
       super.commitTransaction();
       ListenerCall.getCurrentCall().hasCommittedTransaction = true;
@@ -68,10 +81,19 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
 
   /**
    * After any exception, a listener container seeks back and processes its input again, even if it
-   * does not manage the transaction. The group id identifies a container's thread.
+   * does not manage the transaction.
    */
   @Override
   protected boolean resolvesWithoutTimeout() {
-    return hasConsumerOffsets || KafkaUtils.getConsumerGroupId() != null;
+    return hasConsumerOffsets || KafkaUtils.getConsumerGroupId() != null || isCalledByContainer();
+  }
+
+  /** A container without a group id registers its thread nowhere. */
+  private static boolean isCalledByContainer() {
+    String containerClassName = KafkaMessageListenerContainer.class.getName();
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(frame -> frame.getClassName().startsWith(containerClassName)));
   }
 }

@@ -1,10 +1,15 @@
 package io.verdict.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.verdict.client.MockVerdictProducer;
+import io.verdict.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +20,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -121,6 +129,43 @@ class ListenerErrorHandlerTest {
   void defaultHandlerSkipsNoRecordDuringAnOutage() throws InterruptedException {
     runListener(RecordListener.class, abort, () -> {});
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISK_FULL, 3", "OVERLOADED, 3", "NOT_AUTHORIZED, 2"})
+  void skipsARecordOnlyIfOpeningAProducerCannotBeRetried(ErrorCode error, int expectedCount)
+      throws InterruptedException {
+    try (var producer = new MockVerdictProducer<String, String>()) {
+      producer.failNextResolve(error); // VerdictException has no public constructor.
+      Throwable cause =
+          catchThrowable(() -> producer.resolveOutcome(producer.beginTransaction().getHandle()));
+      runListener(RecordListener.class, new KafkaException(cause), () -> {});
+    }
+    assertThat(processedOffsets).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3", "false, 2"})
+  void skipsARecordAfterTimeoutsOnlyWithoutAnUnconfirmedWrite(
+      boolean hasUnconfirmedWrite, int expectedCount) throws InterruptedException {
+    onRecord = () -> ListenerCall.getCurrentCall().hasUnconfirmedWrite = () -> hasUnconfirmedWrite;
+    var timeout = new CompletionException(new java.util.concurrent.TimeoutException());
+    runListener(RecordListener.class, timeout, () -> {});
+    assertThat(processedOffsets).hasSize(expectedCount);
+  }
+
+  @Test
+  void resolvesWithoutTimeoutInAListenerWithoutAGroupId() throws InterruptedException {
+    List<Boolean> results = new CopyOnWriteArrayList<>();
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", "127.0.0.1:9092", "transactional.id", "checkout-0");
+    // It does not connect before initTransactions.
+    try (var producer =
+        new SpringProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      onRecord = () -> results.add(producer.resolvesWithoutTimeout());
+      runListener(RecordListener.class, new IllegalStateException(), () -> {});
+    }
+    assertThat(results).containsOnly(true);
   }
 
   @ParameterizedTest
