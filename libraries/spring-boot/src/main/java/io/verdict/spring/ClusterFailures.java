@@ -44,10 +44,15 @@ final class ClusterFailures {
       Iterable<? extends ConsumerRecord<?, ?>> records,
       Consumer<?, ?> consumer,
       @Nullable MessageListenerContainer container) {
+    seekToRecords(records, consumer);
+    awaitBackoff(container);
+  }
+
+  static void seekToRecords(
+      Iterable<? extends ConsumerRecord<?, ?>> records, Consumer<?, ?> consumer) {
     List<ConsumerRecord<?, ?>> recordList = new ArrayList<>();
     records.forEach(recordList::add);
     SeekUtils.doSeeksToBegin(recordList, consumer, LOGGER);
-    awaitBackoff(container);
   }
 
   static void awaitBackoff(@Nullable MessageListenerContainer container) {

@@ -24,7 +24,12 @@ final class ListenerCall {
   /** Refers to the transaction of the thread's latest send. */
   BooleanSupplier hasUnconfirmedWrite = () -> false;
 
+  /** A record whose recovery and offset have committed in a transaction of their own. */
+  @Nullable ConsumerRecord<?, ?> recoveredRecord;
+
   private @Nullable TimeoutException sendTimeout;
+  private boolean isResetByEachPoll;
+  private boolean hasRetainedRecords;
 
   static ListenerCall getCurrentCall() {
     return CURRENT.get();
@@ -41,6 +46,18 @@ final class ListenerCall {
     }
     hasUnconfirmedWrite = () -> false;
     return timeout == sendTimeout;
+  }
+
+  /**
+   * Has no effect without {@link #trackRecordFailures}, because a stale flag would skip records.
+   */
+  void markRecordsRetained() {
+    hasRetainedRecords = isResetByEachPoll;
+  }
+
+  /** Returns whether the container redelivers the rest of its poll from memory. */
+  boolean hasRetainedRecords() {
+    return hasRetainedRecords;
   }
 
   /** Resets the state before each batch. */
@@ -62,6 +79,17 @@ final class ListenerCall {
   static <K, V> void trackRecordFailures(AbstractMessageListenerContainer<K, V> container) {
     RecordInterceptor<K, V> tracker =
         new RecordInterceptor<>() {
+          @Override
+          public void setupThreadState(Consumer<?, ?> consumer) {
+            CURRENT.remove();
+            getCurrentCall().isResetByEachPoll = true;
+          }
+
+          @Override
+          public void clearThreadState(Consumer<?, ?> consumer) {
+            CURRENT.remove();
+          }
+
           @Override
           public ConsumerRecord<K, V> intercept(
               ConsumerRecord<K, V> record, Consumer<K, V> consumer) {

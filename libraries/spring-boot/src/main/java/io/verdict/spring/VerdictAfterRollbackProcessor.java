@@ -38,7 +38,13 @@ public class VerdictAfterRollbackProcessor<K, V> extends DefaultAfterRollbackPro
       Exception exception,
       boolean recoverable,
       EOSMode eosMode) {
-    if (isRedelivered(exception)) {
+    ListenerCall call = ListenerCall.getCurrentCall();
+    if (call.hasRetainedRecords()) {
+      return; // A seek would deliver them a second time.
+    }
+    if (!records.isEmpty() && records.get(0).equals(call.recoveredRecord)) {
+      ClusterFailures.seekToRecords(records.subList(1, records.size()), consumer);
+    } else if (isRedelivered(exception)) {
       ClusterFailures.redeliverRecords(records, consumer, container);
     } else {
       super.process(records, consumer, container, exception, recoverable, eosMode);

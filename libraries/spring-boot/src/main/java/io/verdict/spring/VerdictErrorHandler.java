@@ -17,6 +17,7 @@ import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.FailedBatchProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.support.TopicPartitionOffset;
+import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.util.backoff.FixedBackOff;
 
 /**
@@ -56,11 +57,29 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       ConsumerRecord<?, ?> record,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
-    if (!isClusterFailure(failure)) {
-      return delegate.handleOne(failure, record, consumer, container);
+    if (isClusterFailure(failure)) {
+      ClusterFailures.awaitBackoff(container);
+      return false;
     }
-    ClusterFailures.awaitBackoff(container);
-    return false;
+    boolean isRecovered = false;
+    try {
+      isRecovered =
+          RecoveryTransactions.runHandler(
+              record,
+              consumer,
+              container,
+              () -> delegate.handleOne(failure, record, consumer, container));
+      return isRecovered;
+    } catch (RuntimeException recoveryFailure) {
+      if (isClusterFailure(recoveryFailure)) {
+        ClusterFailures.awaitBackoff(container);
+      }
+      throw recoveryFailure;
+    } finally {
+      if (!isRecovered) {
+        ListenerCall.getCurrentCall().markRecordsRetained();
+      }
+    }
   }
 
   @Override
@@ -72,7 +91,22 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     if (isClusterFailure(failure)) {
       throw redeliverRecords(failure, records, consumer, container);
     }
-    delegate.handleRemaining(failure, records, consumer, container);
+    if (records.isEmpty()) {
+      delegate.handleRemaining(failure, records, consumer, container);
+      return;
+    }
+    try {
+      RecoveryTransactions.runHandler(
+          records.get(0),
+          consumer,
+          container,
+          () -> {
+            delegate.handleRemaining(failure, records, consumer, container);
+            return true;
+          });
+    } catch (CannotCreateTransactionException refusal) {
+      throw redeliverRecords(refusal, records, consumer, container);
+    }
   }
 
   @Override

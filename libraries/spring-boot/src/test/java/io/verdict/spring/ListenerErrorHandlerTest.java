@@ -8,6 +8,7 @@ import io.verdict.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,6 +46,8 @@ import org.springframework.kafka.mock.MockConsumerFactory;
 import org.springframework.kafka.mock.MockProducerFactory;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.transaction.CannotCreateTransactionException;
+import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Runs a listener container over three records, of which the second fails twelve times. */
 class ListenerErrorHandlerTest {
@@ -54,11 +57,13 @@ class ListenerErrorHandlerTest {
       new ConcurrentKafkaListenerContainerFactory<>();
   private final List<Long> processedOffsets = new CopyOnWriteArrayList<>();
   private final List<Long> recoveredOffsets = new CopyOnWriteArrayList<>();
+  private final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
   private final DefaultErrorHandler recoveringHandler =
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
   private volatile boolean isFailing;
   private boolean isFirstFailureOwn;
   private Runnable onRecord = () -> {};
+  private Runnable onFailure = () -> {};
 
   @EnableKafka
   public static class RecordListener {
@@ -211,6 +216,12 @@ class ListenerErrorHandlerTest {
                       if (isAborted.getAsBoolean()) {
                         throw abort;
                       }
+                      var offsetsByGroup = uncommittedOffsets().values();
+                      offsetsByGroup.forEach(
+                          offsets ->
+                              offsets
+                                  .values()
+                                  .forEach(offset -> committedOffsets.add(offset.offset())));
                       super.commitTransaction();
                     }
                   };
@@ -296,13 +307,41 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("spring-dead-letter-abort-duplicates-records: the container retains and seeks")
   void nonSeekingHandlerRepeatsNoRecordIfItsOwnFailureIsRolledBack() throws InterruptedException {
     AtomicInteger abortCount = new AtomicInteger();
     enableTransactions(
         /* seeksAfterError= */ false, () -> isFailing && abortCount.incrementAndGet() == 1);
     runListener(RecordListener.class, new IllegalStateException(), () -> {});
-    assertThat(processedOffsets).doesNotHaveDuplicates();
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(recoveredOffsets).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsARecoveryAlthoughTheContainersTransactionIsRollbackOnly(boolean seeksAfterError)
+      throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> false);
+    onFailure = this::markRollbackOnly;
+    runListener(RecordListener.class, new IllegalStateException(), () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(recoveredOffsets).containsExactly(1L);
+    assertThat(committedOffsets).containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void redeliversARecordWhoseRecoveryAborted(boolean seeksAfterError) throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> isFailing);
+    onFailure = this::markRollbackOnly;
+    runListener(RecordListener.class, new IllegalStateException(), () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  /** Has the effect of an exception in a {@code @Transactional} method. */
+  private void markRollbackOnly() {
+    var manager = factory.getContainerProperties().getKafkaAwareTransactionManager();
+    new TransactionTemplate(Objects.requireNonNull(manager))
+        .executeWithoutResult(TransactionStatus::setRollbackOnly);
   }
 
   @Test
@@ -350,6 +389,7 @@ class ListenerErrorHandlerTest {
           onRecord.run();
           isFailing = offset == 1 && failureCount.incrementAndGet() <= 12;
           if (isFailing) {
+            onFailure.run();
             throw isFirstFailureOwn && failureCount.get() == 1
                 ? new IllegalStateException()
                 : failure;
