@@ -42,6 +42,7 @@ public class VerdictAfterRollbackProcessor<K, V> extends DefaultAfterRollbackPro
     if (call.hasRetainedRecords()) {
       return; // A seek would deliver them a second time.
     }
+    AsyncAcknowledgments.discardRecords(records, consumer, container);
     if (!records.isEmpty() && records.get(0).equals(call.recoveredRecord)) {
       ClusterFailures.seekToRecords(records.subList(1, records.size()), consumer);
     } else if (isRedelivered(exception)) {

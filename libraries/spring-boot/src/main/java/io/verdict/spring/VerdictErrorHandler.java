@@ -45,6 +45,7 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       container.setCommonErrorHandler(new VerdictErrorHandler(handler, isTransactional(container)));
       if (!isTransactional(container)) {
         ListenerCall.trackBatches(container);
+        AsyncAcknowledgments.redeliverFailedFutures(container);
       } else if (!handler.seeksAfterHandling()) {
         ListenerCall.trackRecordFailures(container);
       }
@@ -210,7 +211,12 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       Iterable<? extends ConsumerRecord<?, ?>> records,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
-    ClusterFailures.redeliverRecords(records, consumer, container);
+    if (!AsyncAcknowledgments.isHandlingFailedFuture()) {
+      AsyncAcknowledgments.discardRecords(records, consumer, container);
+      ClusterFailures.redeliverRecords(records, consumer, container);
+    } else if (!AsyncAcknowledgments.isRedeliveryPending(records.iterator().next(), consumer)) {
+      ClusterFailures.redeliverRecords(records, consumer, container);
+    }
     return new KafkaException(
         "The cluster refused or aborted a transaction, so its input is redelivered",
         KafkaException.Level.WARN,

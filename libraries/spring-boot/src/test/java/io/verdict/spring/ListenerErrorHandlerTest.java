@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -58,6 +59,7 @@ class ListenerErrorHandlerTest {
   private final List<Long> processedOffsets = new CopyOnWriteArrayList<>();
   private final List<Long> recoveredOffsets = new CopyOnWriteArrayList<>();
   private final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
+  private final AtomicInteger prematureCommitCount = new AtomicInteger();
   private final DefaultErrorHandler recoveringHandler =
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
   private volatile boolean isFailing;
@@ -122,8 +124,78 @@ class ListenerErrorHandlerTest {
     }
   }
 
+  @EnableKafka
+  public static class FailedFutureListener {
+    final Consumer<Long> processor;
+
+    FailedFutureListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public CompletableFuture<Void> processRecord(ConsumerRecord<?, ?> record) {
+      return runTask(() -> processor.accept(record.offset()));
+    }
+
+    CompletableFuture<Void> runTask(Runnable task) {
+      return CompletableFuture.runAsync(task, Runnable::run);
+    }
+  }
+
+  @EnableKafka
+  public static class ThrowingFutureListener extends FailedFutureListener {
+    ThrowingFutureListener(Consumer<Long> processor) {
+      super(processor);
+    }
+
+    @Override
+    CompletableFuture<Void> runTask(Runnable task) {
+      task.run();
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsNoOffsetOfARolledBackFuture(boolean seeksAfterError) throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> isFailing);
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+    assertThat(prematureCommitCount).hasValue(0);
+  }
+
   @Test
-  @ExpectedToFail("The container stays paused for the acknowledgment of the rolled-back record")
+  @ExpectedToFail(
+      "spring-failed-future-commits-offset: Spring acknowledges before any handler runs")
+  void commitsNoOffsetOfAFutureWhoseOwnTransactionAborted() throws InterruptedException {
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(prematureCommitCount).hasValue(0);
+  }
+
+  @Test
+  void redeliversFromTheFirstOfSeveralFailedFutures() throws InterruptedException {
+    AtomicInteger callCount = new AtomicInteger();
+    onRecord =
+        () -> {
+          if (callCount.incrementAndGet() <= 3) {
+            throw abort;
+          }
+        };
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).contains(0L, 1L, 2L);
+  }
+
+  @Test
+  void redeliversToAListenerThatThrowsInsteadOfReturningAFuture() throws InterruptedException {
+    runListener(ThrowingFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
   void redeliversToAListenerThatReturnsAFuture() throws InterruptedException {
     enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
     runListener(FutureListener.class, abort, () -> {});
@@ -413,8 +485,19 @@ class ListenerErrorHandlerTest {
   }
 
   /** A {@link MockConsumer} discards what it has returned, so each poll adds the records again. */
-  private static MockConsumer<Object, Object> createConsumer(CountDownLatch lastRecord) {
+  private MockConsumer<Object, Object> createConsumer(CountDownLatch lastRecord) {
     return new MockConsumer<>("earliest") {
+      @Override
+      public void commitSync(
+          Map<org.apache.kafka.common.TopicPartition, OffsetAndMetadata> offsets,
+          Duration timeout) {
+        if (!processedOffsets.contains(1L)
+            && offsets.values().stream().anyMatch(commit -> commit.offset() > 1)) {
+          prematureCommitCount.incrementAndGet();
+        }
+        super.commitSync(offsets, timeout);
+      }
+
       @Override
       public synchronized ConsumerRecords<Object, Object> poll(Duration timeout) {
         for (int offset = 0; offset < 3 && paused().isEmpty(); offset++) {

@@ -1,0 +1,169 @@
+package io.verdict.spring;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.BeansException;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.core.log.LogAccessor;
+import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
+import org.springframework.kafka.listener.ConsumerSeekAware.ConsumerSeekCallback;
+import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
+import org.springframework.kafka.listener.adapter.MessagingMessageListenerAdapter;
+import org.springframework.kafka.support.KafkaUtils;
+
+/**
+ * With a listener that returns a future, or with {@code asyncAcks}, a container pauses until its
+ * whole poll is acknowledged. Even a failed future acknowledges. No seek or public method resets
+ * that state.
+ */
+final class AsyncAcknowledgments {
+  private static final LogAccessor LOGGER = new LogAccessor(AsyncAcknowledgments.class);
+
+  private AsyncAcknowledgments() {}
+
+  /** Keeps the container from awaiting or committing {@code records} and later ones of its poll. */
+  static void discardRecords(
+      Iterable<? extends ConsumerRecord<?, ?>> records,
+      Consumer<?, ?> consumer,
+      @Nullable MessageListenerContainer container) {
+    if (container == null || !usesAsyncAcks(container.getContainerProperties())) {
+      return;
+    }
+    Map<TopicPartition, Long> firstOffsets = new HashMap<>();
+    records.forEach(record -> firstOffsets.putIfAbsent(getPartition(record), record.offset()));
+    try {
+      for (Object child : listChildren(container)) {
+        Object state = readField(child, "listenerConsumer");
+        if (state != null && consumer.equals(readField(state, "consumer"))) {
+          synchronized (state) {
+            firstOffsets.forEach((partition, offset) -> discardOffsets(state, partition, offset));
+          }
+        }
+      }
+    } catch (BeansException | ClassCastException failure) {
+      LOGGER.error(
+          failure, "Cannot reset asynchronous acknowledgments in this Spring Kafka version");
+    }
+  }
+
+  /**
+   * Returns whether the failure of an earlier record's future has caused a seek to before {@code
+   * record}. The container reports such failures one at a time.
+   */
+  static boolean isRedeliveryPending(ConsumerRecord<?, ?> record, Consumer<?, ?> consumer) {
+    try {
+      return consumer.position(getPartition(record), Duration.ZERO) <= record.offset();
+    } catch (TimeoutException unknownPosition) {
+      return false;
+    }
+  }
+
+  /** Returns whether the container is reporting a failed future, which it has acknowledged. */
+  static boolean isHandlingFailedFuture() {
+    return StackWalker.getInstance()
+        .walk(
+            frames -> frames.anyMatch(frame -> frame.getMethodName().equals("handleAsyncFailure")));
+  }
+
+  /** Without retry topics, Spring Kafka 3.3 and 4.0 pass a failed future to no error handler. */
+  static void redeliverFailedFutures(MessageListenerContainer container) {
+    if (container.getContainerProperties().getMessageListener()
+            instanceof MessagingMessageListenerAdapter<?, ?> listener
+        && listener.isAsyncReplies()) {
+      listener.setCallbackForAsyncFailure(
+          (record, failure) -> {
+            LOGGER.error(failure, () -> "The future for " + KafkaUtils.format(record) + " failed");
+            if (ClusterFailures.isClusterFailure(failure)) {
+              scheduleRedelivery(record, container);
+            }
+          });
+    }
+  }
+
+  /** Any thread may call it. The container's thread seeks before its next poll. */
+  private static void scheduleRedelivery(
+      ConsumerRecord<?, ?> record, MessageListenerContainer container) {
+    for (MessageListenerContainer child : listChildren(container)) {
+      Collection<TopicPartition> partitions = child.getAssignedPartitions();
+      if (partitions != null
+          && partitions.contains(getPartition(record))
+          && readField(child, "listenerConsumer") instanceof ConsumerSeekCallback callback) {
+        callback.seek(
+            record.topic(),
+            record.partition(),
+            position -> {
+              if (position > record.offset()) {
+                ClusterFailures.awaitBackoff(container);
+              }
+              return Math.min(position, record.offset());
+            });
+      }
+    }
+  }
+
+  private static List<? extends MessageListenerContainer> listChildren(
+      MessageListenerContainer container) {
+    return container instanceof ConcurrentMessageListenerContainer<?, ?> parent
+        ? parent.getContainers()
+        : List.of(container);
+  }
+
+  private static boolean usesAsyncAcks(ContainerProperties properties) {
+    return properties.isAsyncAcks()
+        || (properties.getMessageListener() instanceof AsyncRepliesAware listener
+            && listener.isAsyncReplies());
+  }
+
+  private static void discardOffsets(Object state, TopicPartition partition, long firstOffset) {
+    if (!(readField(state, "offsetsInThisBatch") instanceof Map<?, ?> pendingOffsets)) {
+      return;
+    }
+    Predicate<@Nullable Object> isDiscarded =
+        value ->
+            (value instanceof Long offset && offset >= firstOffset)
+                || (value instanceof OffsetAndMetadata commit && commit.offset() > firstOffset)
+                || (value instanceof ConsumerRecord<?, ?> record
+                    && getPartition(record).equals(partition)
+                    && record.offset() >= firstOffset);
+    if (pendingOffsets.get(partition) instanceof List<?> offsets) {
+      offsets.removeIf(isDiscarded);
+      if (offsets.isEmpty()) {
+        pendingOffsets.remove(partition);
+      }
+    }
+    if (readField(state, "deferredOffsets") instanceof Map<?, ?> deferredRecords
+        && deferredRecords.get(partition) instanceof List<?> records) {
+      records.removeIf(isDiscarded);
+    }
+    if (readField(state, "offsets") instanceof Map<?, ?> acknowledgedOffsets
+        && isDiscarded.test(acknowledgedOffsets.get(partition))) {
+      acknowledgedOffsets.remove(partition);
+    }
+    if (readField(state, "acks") instanceof Collection<?> acknowledgedRecords) {
+      acknowledgedRecords.removeIf(isDiscarded);
+    }
+    if (readField(state, "failedRecords") instanceof Collection<?> failures) {
+      failures.removeIf(failure -> isDiscarded.test(readField(failure, "record")));
+    }
+  }
+
+  private static TopicPartition getPartition(ConsumerRecord<?, ?> record) {
+    return new TopicPartition(record.topic(), record.partition());
+  }
+
+  private static @Nullable Object readField(Object target, String name) {
+    return new DirectFieldAccessor(target).getPropertyValue(name);
+  }
+}
