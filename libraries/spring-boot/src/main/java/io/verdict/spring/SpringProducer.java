@@ -5,6 +5,7 @@ import io.verdict.client.kafka.VerdictKafkaProducer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -23,6 +24,7 @@ import org.springframework.kafka.support.KafkaUtils;
 final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   private static final int QUORUM_TIMEOUT_MILLIS = 1_000;
 
+  private final AtomicInteger sendCount = new AtomicInteger();
   private volatile boolean hasConsumerOffsets;
 
   SpringProducer(
@@ -43,13 +45,26 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   public void beginTransaction() {
     super.beginTransaction();
     hasConsumerOffsets = false;
+    sendCount.set(0);
     ListenerCall.getCurrentCall().hasBegunTransaction = true;
   }
 
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    ListenerCall.getCurrentCall().hasUnconfirmedWrite = trackUnconfirmedWrite();
-    return super.send(record, callback);
+    ListenerCall call = ListenerCall.getCurrentCall();
+    call.hasUnconfirmedWrite = trackUnconfirmedWrite();
+    call.uncommittedSendCount++;
+    sendCount.incrementAndGet();
+    return super.send(
+        record,
+        (metadata, failure) -> {
+          if (failure != null) {
+            AbortedOutput.registerFailure(failure, sendCount.get());
+          }
+          if (callback != null) {
+            callback.onCompletion(metadata, failure);
+          }
+        });
   }
 
   @Override
@@ -65,12 +80,13 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
     ListenerCall.getCurrentCall().hasUnconfirmedWrite = () -> false;
     try {
       super.commitTransaction();
-      ListenerCall.getCurrentCall().hasCommittedTransaction = true;
+      ListenerCall.getCurrentCall().recordCommit(sendCount.get());
     } catch (CommitInDoubtException inDoubt) {
       throw new TransactionInDoubtException(inDoubt);
-    } catch (ProducerFencedException fenced) {
-      if (!hasConsumerOffsets) {
-        throw fenced;
+    } catch (KafkaException failure) {
+      AbortedOutput.registerFailure(failure, sendCount.get());
+      if (!hasConsumerOffsets || !(failure instanceof ProducerFencedException fenced)) {
+        throw failure;
       }
       // After this exception alone, a container would skip the rest of its poll.
       KafkaException abort = new TransactionAbortableException(fenced.getMessage());

@@ -123,7 +123,8 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       } catch (RetryAbandonment abandonment) {
         handleBatch(abandonment.failure, records, consumer, container, invokeListener);
       }
-    } else if (isTransactional(container) || isFirstTransactionAborted()) {
+    } else if (isTransactional(container)
+        || AbortedOutput.mayIncludeEarlierRecords(failure, records)) {
       throw redeliverRecords(failure, records, consumer, container);
     } else {
       batchProcessor.redeliverFromFailedRecord(failure, records, consumer, container);
@@ -221,12 +222,6 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
         "The cluster refused or aborted a transaction, so its input is redelivered",
         KafkaException.Level.WARN,
         failure);
-  }
-
-  /** If so, the rollback has also undone the records before one that the listener names. */
-  private static boolean isFirstTransactionAborted() {
-    ListenerCall call = ListenerCall.getCurrentCall();
-    return call.hasBegunTransaction && !call.hasCommittedTransaction;
   }
 
   private static Runnable guardListener(Runnable invokeListener) {

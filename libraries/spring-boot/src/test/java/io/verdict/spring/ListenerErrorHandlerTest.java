@@ -364,18 +364,18 @@ class ListenerErrorHandlerTest {
     assertThat(processedOffsets).hasSize(hasCommitted ? 3 : 15).endsWith(0L, 1L, 2L);
   }
 
-  @Test
-  @ExpectedToFail("spring-unrelated-commit-skips-aborted-records: the call's thread began nothing")
-  void redeliversABatchWhoseTransactionAbortedOnAnotherThread() throws InterruptedException {
-    onRecord =
+  @ParameterizedTest
+  @CsvSource({"2, 15", "1, 3"})
+  void redeliversABatchWhoseTransactionAbortedOnAnotherThread(int sendCount, int expectedCount)
+      throws InterruptedException {
+    onFailure =
         () ->
-            CompletableFuture.runAsync(
-                    () -> ListenerCall.getCurrentCall().hasBegunTransaction = true)
+            CompletableFuture.runAsync(() -> AbortedOutput.registerFailure(abort, sendCount))
                 .join();
     var record = new ConsumerRecord<>("orders", 0, 1, "key", "value");
     runListener(
         BatchListener.class, new BatchListenerFailedException("Failed", abort, record), () -> {});
-    assertThat(processedOffsets).hasSize(15);
+    assertThat(processedOffsets).hasSize(expectedCount);
   }
 
   @Test
