@@ -40,6 +40,8 @@ public final class Transaction {
   /** Set before the outcome. */
   volatile boolean hasRejectedRecord;
 
+  volatile boolean hasMissingPartition;
+
   private final TransactionHandle handle;
   private List<SerializedRecord> buffer = List.of();
   private List<GroupOffsets> offsets = List.of();
@@ -103,6 +105,14 @@ public final class Transaction {
    */
   public boolean hasRejectedRecord() {
     return hasRejectedRecord;
+  }
+
+  /**
+   * Returns whether a flush waits, or waited at the abort, for a topic or partition that the
+   * client's metadata lacks. Its records are rejected only after the metadata timeout.
+   */
+  public boolean hasMissingPartition() {
+    return hasMissingPartition;
   }
 
   @Override

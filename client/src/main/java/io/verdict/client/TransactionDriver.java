@@ -254,10 +254,11 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
       Flush flush = waitingFlushes.getFirst();
       Transaction transaction = flush.transaction();
       long nowNanos = loop.getMonotonicNanos();
-      String missing =
-          transaction.getOutcome() == null
-              ? partitioner.findMissingPartition(flush.records())
-              : null;
+      String missing = null;
+      if (transaction.getOutcome() == null) {
+        missing = partitioner.findMissingPartition(flush.records());
+        transaction.hasMissingPartition = missing != null;
+      }
       if (missing != null && shouldAwaitMetadata(flush, missing, nowNanos)) {
         return;
       }

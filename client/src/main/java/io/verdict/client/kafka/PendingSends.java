@@ -16,8 +16,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -48,8 +46,8 @@ final class PendingSends {
   /** Held while callbacks run. It is taken before this object's monitor. */
   private final Object callbackLock = new Object();
 
-  private final AtomicBoolean hasUnconfirmedWrite = new AtomicBoolean();
   private final Deque<Send> sends = new ArrayDeque<>();
+  private volatile boolean isWriteUnacknowledged;
   private int recordCount;
   private boolean isSealed;
   private @Nullable Future<?> flushTimer;
@@ -177,9 +175,10 @@ final class PendingSends {
     completeSends(Integer.MAX_VALUE, List.of(), failure);
   }
 
-  /** The result retains no records. */
-  BooleanSupplier trackUnconfirmedWrite() {
-    return hasUnconfirmedWrite::get;
+  boolean hasUnconfirmedWrite() {
+    return isWriteUnacknowledged
+        && !transaction.hasRejectedRecord()
+        && !transaction.hasMissingPartition();
   }
 
   void checkNotInCallback() {
@@ -213,11 +212,11 @@ final class PendingSends {
         return;
       }
       endIndex = recordCount;
-      hasUnconfirmedWrite.set(true);
+      isWriteUnacknowledged = true;
       written = producer.flushTransactionAsync(transaction);
     }
     Throwable failure = awaitFailure(written);
-    hasUnconfirmedWrite.set(failure != null && !transaction.hasRejectedRecord());
+    isWriteUnacknowledged = failure != null;
     synchronized (this) {
       if (isSealed) {
         return;

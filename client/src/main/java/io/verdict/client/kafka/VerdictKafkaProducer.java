@@ -337,7 +337,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
    * current transaction's sends wait for. An abort does not change its result.
    */
   protected final BooleanSupplier trackUnconfirmedWrite() {
-    return getCurrentTransaction().sends().trackUnconfirmedWrite();
+    return getCurrentTransaction().sends()::hasUnconfirmedWrite;
   }
 
   private FinalOutcome resolveOutcome(CurrentTransaction ending, Outcome outcome, long startNanos) {
