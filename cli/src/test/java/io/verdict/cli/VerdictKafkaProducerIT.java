@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
+import io.verdict.client.VerdictProducer;
 import io.verdict.client.kafka.CommitInDoubtException;
 import io.verdict.client.kafka.VerdictKafkaProducer;
 import io.verdict.server.node.NodeConfig.Role;
@@ -94,6 +96,24 @@ class VerdictKafkaProducerIT {
       producer.send(new ProducerRecord<>("aborts", "fenced"));
       openProducer("aborts", 60_000).close();
       assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+    }
+  }
+
+  /**
+   * Otherwise Spring would redeliver a record forever after a short {@code send().get(timeout)}.
+   */
+  @Test
+  void reportsAMissingPartitionAlsoAfterAnAbort() {
+    try (var producer =
+        VerdictProducer.open(
+            cluster.createClientProperties(), new StringSerializer(), new StringSerializer())) {
+      Transaction transaction = producer.beginTransaction();
+      producer.sendRecord(transaction, new ProducerRecord<>("absent", "value"));
+      var flush = producer.flushTransactionAsync(transaction);
+      await().atMost(StockClients.TIMEOUT).until(transaction::hasMissingPartition);
+      producer.abortTransaction(transaction);
+      assertThat(flush).failsWithin(StockClients.TIMEOUT);
+      assertThat(transaction.hasMissingPartition()).isTrue();
     }
   }
 
