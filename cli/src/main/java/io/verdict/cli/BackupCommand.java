@@ -21,12 +21,14 @@ final class BackupCommand {
       String directory,
       List<Integer> missingNodeIds,
       List<Integer> unstoppedNodeIds,
+      List<Integer> mismatchedNodeIds,
       List<String> consequences) {}
 
   record VerificationReport(
       List<Integer> nodeIds,
       List<Integer> missingNodeIds,
       List<Integer> unstoppedNodeIds,
+      List<Integer> mismatchedNodeIds,
       String createdAt) {}
 
   static final class BackupOption {
@@ -77,20 +79,23 @@ final class BackupCommand {
     for (int nodeId : summary.nodeIds()) {
       option.getBackup().checkFiles(nodeId);
     }
+    boolean isConsistent =
+        summary.unstoppedNodeIds().isEmpty() && summary.mismatchedNodeIds().isEmpty();
     output.printReport(
         new VerificationReport(
             summary.nodeIds(),
             summary.missingNodeIds(),
             summary.unstoppedNodeIds(),
+            summary.mismatchedNodeIds(),
             summary.creationTime().toString()),
         () ->
             "The backup of nodes %s from %s %s.%s"
                 .formatted(
                     summary.nodeIds(),
                     summary.creationTime(),
-                    summary.unstoppedNodeIds().isEmpty() ? "is intact" : "has no damaged file",
+                    isConsistent ? "is intact" : "has no damaged file",
                     describeDefects(summary)));
-    if (!summary.unstoppedNodeIds().isEmpty()) {
+    if (!isConsistent) {
       return ExitCode.ERROR;
     }
     return summary.missingNodeIds().isEmpty() ? ExitCode.SUCCESS : ExitCode.UNKNOWN;
@@ -129,6 +134,7 @@ final class BackupCommand {
             dataDirectory.toString(),
             summary.missingNodeIds(),
             summary.unstoppedNodeIds(),
+            summary.mismatchedNodeIds(),
             consequences),
         () ->
             "Restored node %d as of %s. Restore every other node before you start it.%s\n%s"
@@ -149,6 +155,13 @@ final class BackupCommand {
           (" Nodes %s recorded no stop: they were running, were killed, or ran a release before 0.3."
                   + " If any was running when it was copied, committed transactions may lack records.")
               .formatted(summary.unstoppedNodeIds()));
+    }
+    if (!summary.mismatchedNodeIds().isEmpty()) {
+      text.append(
+          (" The parts of nodes %s are not of the data directories that the controllers last knew:"
+                  + " each is of a replaced disk, or of a new one that had not joined yet."
+                  + " Committed transactions may lack records.")
+              .formatted(summary.mismatchedNodeIds()));
     }
     return text.toString();
   }

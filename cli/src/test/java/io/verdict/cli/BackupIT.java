@@ -35,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Backup and restore of real processes, and the answers of the command line and HTTP afterwards.
@@ -148,6 +150,40 @@ class BackupIT {
     cluster.processes().getNode(2).startProcess();
     runControllerUntilSuccess("broker", "unregister", "4");
     for (int nodeId : List.of(1, 2, 3)) {
+      assertThat(createBackup(nodeId).exitCode()).isZero();
+    }
+    assertThat(verifyBackup().exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void refusesThePartOfAReplacedDirectory(int replacedNodeId) throws Exception {
+    cluster.close();
+    cluster = TestCluster.startCluster(3, 1, Map.of());
+    Path part = backup.resolve("node-" + replacedNodeId);
+    stopAndBackUpHealthyCluster();
+    Path formerPart = Files.move(part, backup.resolve("former-part"));
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      if (nodeId != replacedNodeId) {
+        MoreFiles.deleteRecursively(backup.resolve("node-" + nodeId));
+      }
+    }
+    MoreFiles.deleteRecursively(getDataDirectory(replacedNodeId));
+    cluster.processes().startCluster();
+    stopAndBackUpHealthyCluster();
+
+    MoreFiles.deleteRecursively(part);
+    Files.move(formerPart, part);
+
+    CommandResult result = verifyBackup();
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(ExitCode.ERROR);
+    assertThat(result.output()).contains("The parts of nodes [%d]".formatted(replacedNodeId));
+  }
+
+  private void stopAndBackUpHealthyCluster() throws IOException {
+    assertThat(cluster.runClientCommand("health", "--wait=120").exitCode()).isZero();
+    cluster.processes().stopCluster();
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
       assertThat(createBackup(nodeId).exitCode()).isZero();
     }
     assertThat(verifyBackup().exitCode()).isZero();

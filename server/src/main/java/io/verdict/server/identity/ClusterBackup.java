@@ -41,11 +41,13 @@ public record ClusterBackup(Path directory) {
    *
    * @param missingNodeIds the nodes that those in the backup know, and that are not in it
    * @param unstoppedNodeIds the nodes whose copies do not show that they had stopped
+   * @param mismatchedNodeIds the nodes that the controllers' logs know by another directory id
    */
   public record Summary(
       List<Integer> nodeIds,
       List<Integer> missingNodeIds,
       List<Integer> unstoppedNodeIds,
+      List<Integer> mismatchedNodeIds,
       Instant creationTime) {}
 
   /** Adds a stopped node, and returns its id. */
@@ -100,7 +102,8 @@ public record ClusterBackup(Path directory) {
       }
     }
     List<Integer> nodeIds = manifests.stream().map(BackupManifest::getNodeId).sorted().toList();
-    Set<Integer> missingNodeIds = createRestorePlan(nodeIds).listClusterNodeIds(witnessedNodeIds);
+    RestorePlan plan = createRestorePlan(nodeIds);
+    Set<Integer> missingNodeIds = plan.listClusterNodeIds(witnessedNodeIds);
     missingNodeIds.removeAll(nodeIds);
     long creationMillis =
         manifests.stream().mapToLong(BackupManifest::wallClockMillis).min().orElseThrow();
@@ -114,6 +117,7 @@ public record ClusterBackup(Path directory) {
         nodeIds,
         List.copyOf(missingNodeIds),
         unstoppedNodeIds,
+        plan.listMismatchedNodeIds(),
         Instant.ofEpochMilli(creationMillis));
   }
 

@@ -23,6 +23,7 @@ public final class RestorePlan {
   private final Map<Integer, Long> lastTerms = new TreeMap<>();
   private final Set<Long> incarnationIds = new TreeSet<>();
   private final Set<Integer> initialControllerIds = new TreeSet<>();
+  private final Map<Integer, Long> directoryIds = new TreeMap<>();
   private long wallClockMillis = Long.MAX_VALUE;
 
   /** Adds one node's copy, which has a {@link RestoreMarker}. It is only read. */
@@ -31,6 +32,7 @@ public final class RestorePlan {
     DirectoryIdentity identity = DirectoryIdentity.FILE.readRequiredRecord(part);
     wallClockMillis = Math.min(wallClockMillis, marker.backupWallClockMillis());
     marker.lastTerms().forEach((groupId, term) -> lastTerms.merge(groupId, term, Math::max));
+    directoryIds.put(identity.nodeId(), identity.directoryId());
     incarnationIds.addAll(identity.endPositions().keySet());
     if (identity.founding() != null) {
       identity.founding().controllers().forEach(id -> initialControllerIds.add(id.nodeId()));
@@ -59,21 +61,39 @@ public final class RestorePlan {
    */
   Set<Integer> listClusterNodeIds(Set<Integer> witnessedNodeIds) {
     Set<Integer> nodeIds = new TreeSet<>();
-    replicasByGroupId
-        .values()
-        .forEach(replicas -> nodeIds.addAll(new ProvenPrefix(replicas).listVoterNodeIds()));
+    listLoggedDirectories().forEach(id -> nodeIds.add(id.nodeId()));
     List<StoppedReplica> metadataReplicas = replicasByGroupId.get(GroupIds.METADATA);
-    if (metadataReplicas != null) {
-      ProvenPrefix prefix = new ProvenPrefix(metadataReplicas);
-      nodeIds.addAll(OfflineMetadata.listBrokerIds(prefix));
-      if (prefix.isComplete()) {
-        return nodeIds;
-      }
-    } else {
+    if (metadataReplicas == null) {
       nodeIds.addAll(initialControllerIds);
+    } else if (new ProvenPrefix(metadataReplicas).isComplete()) {
+      return nodeIds;
     }
     nodeIds.addAll(witnessedNodeIds);
     return nodeIds;
+  }
+
+  /** Returns the added nodes that vote, or are registered, with another directory id. */
+  List<Integer> listMismatchedNodeIds() {
+    return listLoggedDirectories().stream()
+        .filter(id -> directoryIds.getOrDefault(id.nodeId(), id.directoryId()) != id.directoryId())
+        .map(ReplicaId::nodeId)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the voters of the controllers' groups, and the registered brokers. */
+  private List<ReplicaId> listLoggedDirectories() {
+    List<ReplicaId> ids = new ArrayList<>();
+    replicasByGroupId.forEach(
+        (groupId, replicas) -> {
+          ProvenPrefix prefix = new ProvenPrefix(replicas);
+          ids.addAll(prefix.listVoterIds());
+          if (groupId == GroupIds.METADATA) {
+            ids.addAll(OfflineMetadata.listBrokerIds(prefix));
+          }
+        });
+    return ids;
   }
 
   /** Adjusts {@code target}, which holds the files of one of the added parts. */

@@ -100,8 +100,8 @@ public final class ProvenPrefix {
     return isComplete;
   }
 
-  public List<Integer> listVoterNodeIds() {
-    return membership.voters().stream().map(Member::nodeId).toList();
+  public List<ReplicaId> listVoterIds() {
+    return membership.getReplicaIds();
   }
 
   /**
