@@ -86,7 +86,6 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("recover-prefers-incomplete-compacted-replica: no chunk proves the missing range")
   void prefersACompleteSurvivorToOneWithoutAnyChunk() throws IOException {
     List<SimulatedNode> hosts = createTopic(5, 0);
     hosts.get(3).killProcess();
@@ -99,8 +98,46 @@ class CompactedRecoveryTest {
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, compact", "1, compact", "0, delete"})
+  void prefersACompleteSurvivorToARestartedOneWithoutAnyChunk(
+      int earlierPassCount, String cleanupPolicy) throws IOException {
+    List<SimulatedNode> hosts = createTopic(5, earlierPassCount);
+    hosts.get(3).killProcess();
+    dropsFirstChunk = true;
+    interruptCopyAfterFirstChunk(hosts.get(4));
+    configureTopic("cleanup.policy", cleanupPolicy);
+    hosts.get(4).killProcess();
+    scenario.simulation.monitor.excludeNode(hosts.get(4));
+
+    recoverWithout(hosts.subList(0, 3));
+
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "4, 2", "5, 3", "5, 4"})
+  void recoversFromFullSurvivors(int replicationFactor, int lostCount) throws IOException {
+    List<SimulatedNode> hosts = createTopic(replicationFactor, 1);
+    hosts.subList(lostCount, replicationFactor).forEach(this::fillDisk);
+
+    recoverWithout(hosts.subList(0, lostCount));
+
+    assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
   @Test
-  @ExpectedToFail("restarted-full-follower-counts-as-incomplete: a full survivor does not recover")
+  void recoversFromAFullSurvivorThatLacksChunks() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 0);
+    interruptCopyAfterFirstChunk(hosts.get(2));
+    fillDisk(hosts.get(2));
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).contains("key0");
+  }
+
+  @Test
   void recoversFromASurvivorWhoseDiskIsStillFull() throws IOException {
     List<SimulatedNode> hosts = createTopic(3, 1);
     fillDisk(hosts.get(2));
@@ -134,20 +171,33 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("catch-up-recovery-serves-overwritten-values: a chunk precedes its deletion")
   void servesNoOverwrittenValueFromAFollowerThatInstalledASnapshot() throws IOException {
     assertRecoveryDuringCatchUpServesNoOverwrittenValue(/* isDiskFull= */ false);
   }
 
   @Test
-  @ExpectedToFail("catch-up-recovery-serves-overwritten-values: a chunk precedes its deletion")
   void servesNoOverwrittenValueFromAFullFollowerDuringItsCatchUp() throws IOException {
     assertRecoveryDuringCatchUpServesNoOverwrittenValue(/* isDiskFull= */ true);
   }
 
+  @Test
+  @ExpectedToFail("catch-up-recovery-serves-overwritten-values: a chunk precedes its replacement")
+  void servesNoOverwrittenValueFromTheChunkOfAnEarlierPass() throws IOException {
+    List<SimulatedNode> hosts = overwriteKeyWithLaggingFollower(/* isDiskFull= */ false);
+    configureTopic("min.compaction.lag.ms", "0");
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertRecoveryAfterFirstChunkServesNoOverwrittenValue(hosts);
+  }
+
   private void assertRecoveryDuringCatchUpServesNoOverwrittenValue(boolean isDiskFull)
       throws IOException {
-    List<SimulatedNode> hosts = overwriteAndDeleteKeyWithLaggingFollower(isDiskFull);
+    assertRecoveryAfterFirstChunkServesNoOverwrittenValue(
+        overwriteAndDeleteKeyWithLaggingFollower(isDiskFull));
+  }
+
+  private void assertRecoveryAfterFirstChunkServesNoOverwrittenValue(List<SimulatedNode> hosts)
+      throws IOException {
     dropAppendsAfterFirstChunk(hosts.get(2));
     resumeFollower(hosts.get(2));
 
@@ -175,7 +225,6 @@ class CompactedRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("restarted-full-follower-counts-as-incomplete: leaderStartOffset is not stored")
   void listsARestartedFullFollowerAsComplete() throws IOException {
     assertThat(recoverFromFullFollower(3, /* restarts= */ true)).containsExactly(LogState.COMPLETE);
   }
@@ -199,6 +248,15 @@ class CompactedRecoveryTest {
    * of both values. It has a full disk if {@code isDiskFull}, and is stopped otherwise.
    */
   private List<SimulatedNode> overwriteAndDeleteKeyWithLaggingFollower(boolean isDiskFull) {
+    List<SimulatedNode> hosts = overwriteKeyWithLaggingFollower(isDiskFull);
+    configureTopic("min.compaction.lag.ms", "3600000");
+    long startOffset = getLeaderPartition().getLogEndOffset();
+    commitRecord("latest", "value");
+    deleteRecords(startOffset);
+    return hosts;
+  }
+
+  private List<SimulatedNode> overwriteKeyWithLaggingFollower(boolean isDiskFull) {
     List<SimulatedNode> hosts = createEmptyTopic(3);
     configureTopic("min.compaction.lag.ms", "100000");
     configureTopic("segment.ms", "1000");
@@ -215,10 +273,6 @@ class CompactedRecoveryTest {
     }
     // Only the old value exceeds min.compaction.lag.ms.
     scenario.runFor(Duration.ofSeconds(60));
-    configureTopic("min.compaction.lag.ms", "3600000");
-    long startOffset = getLeaderPartition().getLogEndOffset();
-    commitRecord("latest", "value");
-    deleteRecords(startOffset);
     return hosts;
   }
 

@@ -120,7 +120,8 @@ public sealed interface NodeMessage extends Message {
       boolean voter,
       List<Integer> memberIds,
       boolean incomplete,
-      long firstMissingOffset) {}
+      long firstMissingOffset,
+      boolean diskFull) {}
 
   /** Needs wire version 3. */
   @Tag(40)

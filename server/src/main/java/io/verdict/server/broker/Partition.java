@@ -54,6 +54,11 @@ public final class Partition {
 
   private long producerDropCount;
 
+  private SourceOffsets sourceOffsets = SourceOffsets.UNKNOWN;
+
+  /** Proves cluster version 3 after a restart, before the metadata has arrived. */
+  private boolean hasStoredSourceOffsets;
+
   private Partition(BrokerContext context, Replica replica) {
     this.context = context;
     this.replica = replica;
@@ -95,6 +100,32 @@ public final class Partition {
     return retention.getFirstWriteOffset();
   }
 
+  /** Returns the offset below which another replica has reported all records as deleted. */
+  long getSourceStartOffset() {
+    return sourceOffsets.startOffset();
+  }
+
+  /** The checkpoint that deletes the segments below {@code startOffset} also stores that offset. */
+  void recordLeaderStartOffset(long startOffset) {
+    if (startOffset != sourceOffsets.startOffset()) {
+      sourceOffsets = new SourceOffsets(startOffset, sourceOffsets.compactedEndOffset());
+      replica.invalidateSnapshot();
+    }
+  }
+
+  private byte[] attachSourceOffsets(byte[] snapshot, SourceOffsets offsets) {
+    return !isInternal && (hasStoredSourceOffsets || context.supportsVersion(Versions.V3))
+        ? PartitionSnapshot.replaceSourceOffsets(snapshot, offsets)
+        : snapshot;
+  }
+
+  /** Returns whether chunks follow an installed snapshot, and no recovery has given them up. */
+  private boolean hasSourceChunks(CompactedLog log) {
+    long endOffset = sourceOffsets.compactedEndOffset();
+    return log.getStartOffset() < endOffset
+        && state.gaps.listGaps().stream().noneMatch(gap -> gap.endOffset() > endOffset);
+  }
+
   /** See {@link StateMachine#findMissingOffset}. */
   long findMissingOffset() {
     return findMissingOffsetIn(replayUnappliedEntries().compactedLog());
@@ -108,8 +139,9 @@ public final class Partition {
       return logged.endOffset();
     }
     // A missing prefix may have been deleted without an entry: by retention before the topic was
-    // compacted, or on a full disk. Only a chunk before the missing range proves a partial copy.
-    return missingOffset > logged.compactedLog().getStartOffset() ? missingOffset : -1;
+    // compacted. Only a chunk, here or on the snapshot's source, proves a partial copy.
+    CompactedLog log = logged.compactedLog();
+    return missingOffset > log.getStartOffset() || hasSourceChunks(log) ? missingOffset : -1;
   }
 
   private record LoggedState(CompactedLog compactedLog, long endOffset) {}
@@ -131,13 +163,15 @@ public final class Partition {
         endOffset = Math.max(endOffset, new WriteEntry(entry.payload()).getEndOffset());
       }
     }
-    log.applyDeletion(new ControlEntry.DeleteRecords(retention.getLeaderStartOffset(), 0), 0);
+    log.applyDeletion(new ControlEntry.DeleteRecords(getSourceStartOffset(), 0), 0);
     return new LoggedState(log, endOffset);
   }
 
   private long findMissingOffsetIn(CompactedLog log) {
     TopicConfig config = context.findTopicConfig(getGroupId());
-    if (!log.hasChunks() && (isInternal || config == null || !config.isCompacted())) {
+    if (!log.hasChunks()
+        && !hasSourceChunks(log)
+        && (isInternal || config == null || !config.isCompacted())) {
       return -1; // Retention deletes segments without an entry.
     }
     OffsetGaps.Gap missing =
@@ -452,7 +486,18 @@ public final class Partition {
       if (context.supportsVersion(Versions.V2)) {
         state.enableSnapshotVersion2();
       }
-      return state.createSnapshot();
+      return attachSourceOffsets(state.createSnapshot(), sourceOffsets);
+    }
+
+    @Override
+    public byte[] exportSnapshot(byte[] snapshot) {
+      CompactedLog log = state.compactedLog;
+      long compactedEndOffset =
+          log.hasChunks() ? PartitionSnapshot.decodeSnapshot(snapshot).base().nextOffset() : 0;
+      // A leader's log has every deletion, and a recovery may have undone a reported one.
+      long startOffset =
+          Math.max(log.getStartOffset(), replica.isLeader() ? 0 : getSourceStartOffset());
+      return attachSourceOffsets(snapshot, new SourceOffsets(startOffset, compactedEndOffset));
     }
 
     @Override
@@ -463,6 +508,8 @@ public final class Partition {
               snapshot,
               context.loop().getMonotonicNanos(),
               context.getTiming().getUnknownTimeoutNanos());
+      sourceOffsets = PartitionSnapshot.splitSnapshot(snapshot).sourceOffsets();
+      hasStoredSourceOffsets |= !sourceOffsets.equals(SourceOffsets.UNKNOWN);
       if (snapshot.length > 0) {
         minCheckId = context.producers().getNextCheckId();
       }

@@ -182,7 +182,7 @@ public final class PartitionCleaner {
     long firstWriteOffset = Math.max(heads.get(0).baseOffset(), partition.getFirstWriteOffset());
     OffsetGaps.Gap missing = log.findMissingRange(segments.get(0).baseIndex(), firstWriteOffset);
     if (missing != null && isLostByRecovery(missing)) {
-      appendEmptyChunk(config, missing);
+      skipLostRange(config, missing);
       return;
     }
     if (firstWriteOffset > log.getEndOffset()) {
@@ -208,9 +208,19 @@ public final class PartitionCleaner {
                 .anyMatch(gap -> gap.startOffset() >= missing.endOffset()));
   }
 
-  /** Lets readers and passes skip lost records, and keeps the chunks before them. */
-  private void appendEmptyChunk(TopicConfig config, OffsetGaps.Gap missing) {
-    if (pendingEntries.isEmpty()) {
+  /**
+   * Lets readers and passes skip lost records. It keeps the chunks before them, unless those are
+   * known to be deleted, since the lost records may have overwritten their keys.
+   */
+  private void skipLostRange(TopicConfig config, OffsetGaps.Gap missing) {
+    if (!pendingEntries.isEmpty()) {
+      return;
+    }
+    // Transactions may be open above the chunks.
+    long deletedEndOffset = Math.min(partition.getSourceStartOffset(), log.getEndOffset());
+    if (deletedEndOffset > log.getStartOffset()) {
+      deleteRecords(deletedEndOffset, error -> continueMaintenance(config, error));
+    } else {
       appendEntry(
           index ->
               CompactionPass.createEntry(

@@ -101,6 +101,37 @@ sealed interface PartitionSnapshot {
     }
   }
 
+  /**
+   * Adds one replica's {@link SourceOffsets} to the replicated state.
+   *
+   * @param state a snapshot of an earlier format
+   */
+  @Tag(5)
+  record Version5(byte[] state, SourceOffsets sourceOffsets) implements PartitionSnapshot {
+    /** The first byte of its encoding. */
+    private static final byte TAG = 5;
+
+    @Override
+    public Version1 base() {
+      return decodeSnapshot(state).base();
+    }
+  }
+
+  /** Separates the source offsets from {@code data} of any format, without decoding its state. */
+  static Version5 splitSnapshot(byte[] data) {
+    return data.length > 0 && data[0] == Version5.TAG
+        ? (Version5) CODEC.decode(data)
+        : new Version5(data, SourceOffsets.UNKNOWN);
+  }
+
+  /** Replaces the source offsets of {@code data}. Known ones need cluster version 3. */
+  static byte[] replaceSourceOffsets(byte[] data, SourceOffsets offsets) {
+    byte[] state = splitSnapshot(data).state();
+    return offsets.equals(SourceOffsets.UNKNOWN)
+        ? state
+        : CODEC.encodeLargeValue(new Version5(state, offsets));
+  }
+
   default List<OffsetGaps.Gap> gaps() {
     return List.of();
   }
@@ -115,11 +146,12 @@ sealed interface PartitionSnapshot {
   /** A transaction and the base offsets of its batches. */
   record Transaction(TransactionId id, boolean isNative, long[] baseOffsets) {}
 
-  /** An empty array is the initial state. */
+  /** Returns the replicated state. An empty array is the initial one. */
   static PartitionSnapshot decodeSnapshot(byte[] data) {
-    return data.length == 0
+    byte[] state = splitSnapshot(data).state();
+    return state.length == 0
         ? new Version1(
             0, -1, List.of(), 0, new long[0], List.of(), new long[0], false, List.of(), List.of())
-        : CODEC.decode(data);
+        : CODEC.decode(state);
   }
 }

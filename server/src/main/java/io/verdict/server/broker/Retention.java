@@ -31,9 +31,6 @@ final class Retention {
 
   private long nextPeerQueryMillis = Long.MIN_VALUE;
 
-  /** The start offset that a leader last reported, while this replica's disk was full. */
-  private long leaderStartOffset;
-
   /** Whether a follower has asked for the start offset since the last retention check. */
   private boolean hasFollowerQuery;
 
@@ -60,10 +57,6 @@ final class Retention {
 
   void recordFollowerQuery() {
     hasFollowerQuery = true;
-  }
-
-  long getLeaderStartOffset() {
-    return leaderStartOffset;
   }
 
   long getFirstWriteOffset() {
@@ -136,7 +129,7 @@ final class Retention {
   /** A full follower refuses every entry, also the deletion that would free its space. */
   private void followLeaderDeletion(long startOffset) {
     if (!partition.isDeleted()) {
-      leaderStartOffset = startOffset;
+      partition.recordLeaderStartOffset(startOffset);
       deleteSegments(List.copyOf(replica.getLogReader().getSegments()), 1, 0, startOffset);
     }
   }
@@ -144,7 +137,8 @@ final class Retention {
   /** Returns whether all records are deleted or in excess, so that a roll would free space. */
   private boolean isLastSegmentObsolete(TopicConfig config) {
     return config.reachesRetentionSize(0)
-        || Math.max(getLogStartOffset(), leaderStartOffset) >= partition.getState().getNextOffset();
+        || Math.max(getLogStartOffset(), partition.getSourceStartOffset())
+            >= partition.getState().getNextOffset();
   }
 
   /** {@code sizes} has the bytes of each segment that count toward the retention size. */

@@ -1,5 +1,6 @@
 package io.verdict.server.controller;
 
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
@@ -7,16 +8,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The replicas on the nodes' disks, which may be newer than recovered metadata. */
 public final class ReplicaInventory {
+  private static final Comparator<StoredReplica> LOG_END_ORDER =
+      Comparator.comparingLong(StoredReplica::lastTerm).thenComparingLong(StoredReplica::lastIndex);
   private static final Comparator<StoredReplica> LOG_ORDER =
-      Comparator.comparingLong(StoredReplica::lastTerm)
-          .thenComparingLong(StoredReplica::lastIndex)
-          .thenComparing(StoredReplica::voter);
+      LOG_END_ORDER.thenComparing(StoredReplica::voter);
 
   private final Set<Integer> nodeIds = new TreeSet<>();
   private final Map<Integer, List<StoredReplica>> replicasByGroupId = new TreeMap<>();
@@ -67,6 +69,21 @@ public final class ReplicaInventory {
                 replica.equals(survivors.get(0))
                     || (replica.voter() && LOG_ORDER.compare(replica, survivors.get(0)) == 0))
         .toList();
+  }
+
+  /**
+   * Returns a learner with space that has copied a partition's best log, if all its best survivors
+   * have full disks. The metadata leader appoints none of those while other replicas have space.
+   */
+  public Optional<StoredReplica> findSubstituteLeader(int groupId) {
+    List<StoredReplica> best = listBestSurvivors(groupId);
+    if (!GroupIds.isPartition(groupId) || !best.stream().allMatch(StoredReplica::diskFull)) {
+      return Optional.empty();
+    }
+    return listSurvivors(groupId).stream()
+        .filter(replica -> !replica.diskFull())
+        .filter(replica -> LOG_END_ORDER.compare(replica, best.get(0)) == 0)
+        .findFirst();
   }
 
   /** Returns the incomplete survivors that lack compacted records that another one has. */

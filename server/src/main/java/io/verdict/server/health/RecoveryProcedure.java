@@ -98,6 +98,9 @@ public final class RecoveryProcedure {
    */
   private final Set<Integer> unlocatedGroupIds = new TreeSet<>();
 
+  /** By group id, the learner that leads in place of survivors with full disks. */
+  private final Map<Integer, Integer> substituteNodeIds = new TreeMap<>();
+
   public RecoveryProcedure(VerdictAdmin admin, Waiter waiter) {
     this.admin = admin;
     this.waiter = waiter;
@@ -308,8 +311,23 @@ public final class RecoveryProcedure {
     for (int attemptCount = 0; !groupIds.isEmpty(); attemptCount++) {
       waitForAttempt(attemptCount, "Some groups have no leader");
       ReplicaInventory inventory = collectInventory();
-      groupIds = listGroupIds(askReplicas(inventory, groupIds, inventory::listBestSurvivors, true));
+      groupIds =
+          listGroupIds(
+              askReplicas(
+                  inventory, groupIds, groupId -> selectNewVoters(inventory, groupId), true));
     }
+  }
+
+  /** Adds only one substitute per group, since two could each form a majority with other voters. */
+  private List<StoredReplica> selectNewVoters(ReplicaInventory inventory, int groupId) {
+    List<StoredReplica> replicas = new ArrayList<>(inventory.listBestSurvivors(groupId));
+    StoredReplica substitute = inventory.findSubstituteLeader(groupId).orElse(null);
+    if (substitute != null
+        && substituteNodeIds.computeIfAbsent(groupId, unused -> substitute.nodeId())
+            == substitute.nodeId()) {
+      replicas.add(substitute);
+    }
+    return replicas;
   }
 
   private void archiveReplica(StoredReplica replica) {

@@ -42,6 +42,9 @@ public interface GroupLog extends LogReader {
    */
   void markApplied(long index, long nextOffset, long maxTimestamp);
 
+  /** Makes the next checkpoint create a snapshot, even if no further entry is applied. */
+  void invalidateSnapshot();
+
   /** Discards all entries and continues after {@code snapshot}, which counts as applied. */
   void installSnapshot(Snapshot snapshot);
 

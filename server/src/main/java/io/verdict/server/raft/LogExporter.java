@@ -113,8 +113,10 @@ final class LogExporter {
 
   void handleFetchSnapshot(Connection connection, int senderId, FetchSnapshot request) {
     // An appointee would discard its own records for this snapshot. If the group has a majority,
-    // another replica is complete, or this one is appointed next.
-    if (replica.getLeader() == null && log.getStateMachine().findMissingOffset() >= 0) {
+    // another replica is complete, or this one is appointed next. Otherwise a recovery chooses it.
+    if (replica.getLeader() == null
+        && !log.isMembershipOverridden()
+        && log.getStateMachine().findMissingOffset() >= 0) {
       return;
     }
     submitRead(
@@ -140,7 +142,9 @@ final class LogExporter {
               if (snapshot == null || replica.isClosed()) {
                 onComplete.accept(0);
               } else {
-                export = new Export(host.getLoop().getRandom().nextLong() | 1, snapshot);
+                export =
+                    new Export(
+                        host.getLoop().getRandom().nextLong() | 1, log.exportSnapshot(snapshot));
                 readChunk(connection, request, export, onComplete);
               }
             });

@@ -319,7 +319,8 @@ final class RaftReplica implements Replica, GroupLog.Owner {
         membership.voters().contains(getMember()),
         Arrays.stream(membership.getNodeIds()).distinct().boxed().toList(),
         missingOffset >= 0,
-        replicaLog.getStateMachine().findCompleteEndOffset());
+        replicaLog.getStateMachine().findCompleteEndOffset(),
+        isDiskFull());
   }
 
   /** Removes voters without their consent. The survivors' best log then wins as usual. */
@@ -451,6 +452,11 @@ final class RaftReplica implements Replica, GroupLog.Owner {
   @Override
   public ErrorCode getAppendError() {
     return serving ? ((Leader) role).getAppendError() : ErrorCode.NOT_LEADER;
+  }
+
+  @Override
+  public void invalidateSnapshot() {
+    storage.invalidateSnapshot();
   }
 
   @Override

@@ -37,6 +37,9 @@ public interface Replica {
   /** Returns NONE, or why a new request must be refused: NOT_LEADER, NO_QUORUM and so on. */
   ErrorCode getAppendError();
 
+  /** See {@link GroupLog#invalidateSnapshot}. */
+  void invalidateSnapshot();
+
   /** Returns {@link LogStore#isDiskFull} of this node. */
   boolean isDiskFull();
 

@@ -6,6 +6,7 @@ import io.verdict.protocol.InvariantViolation;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -302,6 +303,17 @@ final class ReplicaLog {
         commitIndex,
         storage.getTerm(commitIndex),
         SnapshotContent.encode(generation, committedMembership, stateMachine.createSnapshot()));
+  }
+
+  Snapshot exportSnapshot(Snapshot snapshot) {
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    byte[] state = stateMachine.exportSnapshot(content.state());
+    return Arrays.equals(state, content.state())
+        ? snapshot
+        : new Snapshot(
+            snapshot.index(),
+            snapshot.term(),
+            SnapshotContent.encode(content.generation(), content.membership(), state));
   }
 
   /** Replaces the log, which must not contain the last entry of another replica's snapshot. */

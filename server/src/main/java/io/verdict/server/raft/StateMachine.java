@@ -14,6 +14,11 @@ public interface StateMachine {
 
   byte[] createSnapshot();
 
+  /** Returns the form in which another replica receives {@code state}, the oldest snapshot. */
+  default byte[] exportSnapshot(byte[] state) {
+    return state;
+  }
+
   /** Replaces the state; called first, and on catch-up. An empty array is the initial state. */
   void restoreSnapshot(long index, byte[] state);
 

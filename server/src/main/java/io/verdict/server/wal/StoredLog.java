@@ -32,6 +32,8 @@ final class StoredLog implements GroupLog {
   private int votedFor;
   private long commitIndex;
   private Snapshot snapshot;
+
+  private boolean isSnapshotInvalid;
   private TermIndex terms;
   private EntryCache cache;
   private LogSegment lastSegment;
@@ -559,8 +561,15 @@ final class StoredLog implements GroupLog {
     }
   }
 
+  @Override
+  public void invalidateSnapshot() {
+    markChanged();
+    isSnapshotInvalid = true;
+  }
+
   private void refreshSnapshot() {
-    if (snapshot.index() != getAppliedIndex()) {
+    if (isSnapshotInvalid || snapshot.index() != getAppliedIndex()) {
+      isSnapshotInvalid = false;
       snapshot = Objects.requireNonNull(owner).createSnapshot();
       check(
           snapshot.index() == getAppliedIndex(),

@@ -253,6 +253,9 @@ final class MemoryLogStore implements LogStore {
     }
 
     @Override
+    public void invalidateSnapshot() {}
+
+    @Override
     public void installSnapshot(Snapshot snapshot) {
       InvariantViolation.check(snapshot.index() > appliedIndex, "Snapshot is not ahead");
       appliedIndex = snapshot.index();
