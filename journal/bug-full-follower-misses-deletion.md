@@ -7,5 +7,5 @@
 - **Rejected:** the leader's base index, which [lost records](bug-full-follower-deletes-live-compacted-records.md). Applying the deletion to the follower's state: after a recovery, its chunks would not continue its own log.
 - **Cost:** two messages of wire version 3. A follower of a 0.2 leader frees nothing.
 - **Result:** in the tester's compacted case, the follower freed 111 MiB and `health` passed. The others freed 140 MiB, because its segments end at other indexes, and one still held two live batches.
-- **Limit:** the answer is only in memory. If that follower restarts and the majority is lost before it catches up, `recover` takes it for [incomplete](bug-restarted-full-follower-counts-as-incomplete.md).
+- **Limit:** below cluster version 3, the answer is only in memory. If that follower restarts and the majority is lost before it catches up, `recover` takes it for [incomplete](bug-restarted-full-follower-counts-as-incomplete.md).
 - **Tests:** in `CompactionTest`, `fullFollowerDeletesWhatItsLeaderHasDeleted`, `fullFollowerDeletesWhatItsLeaderHasDeletedFromACompactedTopic` and `fullFollowerDeletesOnlyTheChunksBelowItsLeadersStartOffset`.

@@ -23,7 +23,7 @@ public final class RestorePlan {
   private final Map<Integer, Long> lastTerms = new TreeMap<>();
   private final Set<Long> incarnationIds = new TreeSet<>();
   private final Set<Integer> initialControllerIds = new TreeSet<>();
-  private final Map<Integer, Long> directoryIds = new TreeMap<>();
+  private final List<ReplicaId> partIds = new ArrayList<>();
   private long wallClockMillis = Long.MAX_VALUE;
 
   /** Adds one node's copy, which has a {@link RestoreMarker}. It is only read. */
@@ -32,10 +32,14 @@ public final class RestorePlan {
     DirectoryIdentity identity = DirectoryIdentity.FILE.readRequiredRecord(part);
     wallClockMillis = Math.min(wallClockMillis, marker.backupWallClockMillis());
     marker.lastTerms().forEach((groupId, term) -> lastTerms.merge(groupId, term, Math::max));
-    directoryIds.put(identity.nodeId(), identity.directoryId());
+    ReplicaId id = new ReplicaId(identity.nodeId(), identity.directoryId());
+    partIds.add(id);
     incarnationIds.addAll(identity.endPositions().keySet());
     if (identity.founding() != null) {
-      identity.founding().controllers().forEach(id -> initialControllerIds.add(id.nodeId()));
+      identity
+          .founding()
+          .controllers()
+          .forEach(controller -> initialControllerIds.add(controller.nodeId()));
     }
     WitnessStore.readContents(part)
         .evidenceByDirectoryId()
@@ -45,7 +49,6 @@ public final class RestorePlan {
       return;
     }
     OfflineLogReader reader = OfflineLogReader.open(part);
-    ReplicaId id = new ReplicaId(identity.nodeId(), identity.directoryId());
     for (OfflineLogReader.LogSummary log : reader.getLogs()) {
       if (!GroupIds.isPartition(log.groupId())) {
         replicasByGroupId
@@ -61,7 +64,10 @@ public final class RestorePlan {
    */
   Set<Integer> listClusterNodeIds(Set<Integer> witnessedNodeIds) {
     Set<Integer> nodeIds = new TreeSet<>();
-    listLoggedDirectories().forEach(id -> nodeIds.add(id.nodeId()));
+    replicasByGroupId
+        .values()
+        .forEach(replicas -> nodeIds.addAll(new ProvenPrefix(replicas).listVoterNodeIds()));
+    listBrokerIds().forEach(id -> nodeIds.add(id.nodeId()));
     List<StoppedReplica> metadataReplicas = replicasByGroupId.get(GroupIds.METADATA);
     if (metadataReplicas == null) {
       nodeIds.addAll(initialControllerIds);
@@ -72,28 +78,26 @@ public final class RestorePlan {
     return nodeIds;
   }
 
-  /** Returns the added nodes that vote, or are registered, with another directory id. */
+  /** Returns the added nodes that are members or registered brokers, but not with their parts. */
   List<Integer> listMismatchedNodeIds() {
-    return listLoggedDirectories().stream()
-        .filter(id -> directoryIds.getOrDefault(id.nodeId(), id.directoryId()) != id.directoryId())
-        .map(ReplicaId::nodeId)
-        .distinct()
-        .sorted()
-        .toList();
+    Set<Integer> nodeIds = new TreeSet<>();
+    for (List<StoppedReplica> replicas : replicasByGroupId.values()) {
+      partIds.stream()
+          .filter(new ProvenPrefix(replicas)::isMismatchedMember)
+          .forEach(id -> nodeIds.add(id.nodeId()));
+    }
+    for (ReplicaId brokerId : listBrokerIds()) {
+      if (partIds.stream()
+          .anyMatch(id -> id.nodeId() == brokerId.nodeId() && !id.equals(brokerId))) {
+        nodeIds.add(brokerId.nodeId());
+      }
+    }
+    return List.copyOf(nodeIds);
   }
 
-  /** Returns the voters of the controllers' groups, and the registered brokers. */
-  private List<ReplicaId> listLoggedDirectories() {
-    List<ReplicaId> ids = new ArrayList<>();
-    replicasByGroupId.forEach(
-        (groupId, replicas) -> {
-          ProvenPrefix prefix = new ProvenPrefix(replicas);
-          ids.addAll(prefix.listVoterIds());
-          if (groupId == GroupIds.METADATA) {
-            ids.addAll(OfflineMetadata.listBrokerIds(prefix));
-          }
-        });
-    return ids;
+  private List<ReplicaId> listBrokerIds() {
+    List<StoppedReplica> replicas = replicasByGroupId.get(GroupIds.METADATA);
+    return replicas == null ? List.of() : OfflineMetadata.listBrokerIds(new ProvenPrefix(replicas));
   }
 
   /** Adjusts {@code target}, which holds the files of one of the added parts. */

@@ -1,5 +1,6 @@
 package io.verdict.server.raft;
 
+import com.google.common.primitives.Ints;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import java.util.Collections;
@@ -18,6 +19,9 @@ import java.util.function.ObjLongConsumer;
 public final class ProvenPrefix {
   private final Membership membership;
   private final List<StoppedReplica> voters;
+
+  /** That of the most up-to-date log. An idle group's stored commit indexes may precede it. */
+  private final Membership latestMembership;
 
   /** Whether every voter is known, so that no entry after the prefix can have been committed. */
   private final boolean isComplete;
@@ -73,6 +77,10 @@ public final class ProvenPrefix {
     holder = Collections.max(replicas, Comparator.comparingLong(StoppedReplica::commitIndex));
     lastIndex = holder.commitIndex();
     membership = holder.readMemberships().headMap(lastIndex, true).lastEntry().getValue();
+    Comparator<StoppedReplica> logOrder =
+        Comparator.<StoppedReplica>comparingLong(replica -> replica.getTerm(replica.getLastIndex()))
+            .thenComparingLong(StoppedReplica::getLastIndex);
+    latestMembership = Collections.max(replicas, logOrder).readMemberships().lastEntry().getValue();
     List<Member> members = membership.voters();
     voters = replicas.stream().filter(replica -> members.contains(replica.getMember())).toList();
     boolean isMembershipStable = true;
@@ -100,8 +108,14 @@ public final class ProvenPrefix {
     return isComplete;
   }
 
-  public List<ReplicaId> listVoterIds() {
-    return membership.getReplicaIds();
+  public List<Integer> listVoterNodeIds() {
+    return membership.voters().stream().map(Member::nodeId).toList();
+  }
+
+  /** Returns whether the node of {@code id} is a member, but does not vote with that directory. */
+  public boolean isMismatchedMember(ReplicaId id) {
+    return Ints.contains(latestMembership.getNodeIds(), id.nodeId())
+        && !latestMembership.getReplicaIds().contains(id);
   }
 
   /**
