@@ -3,5 +3,5 @@
 - **Found by:** a second independent reviewer of the Spring starter's fixes.
 - **Showed:** a `@Transactional` listener in a transactional container never passed a record for which it always threw. No release had this bug.
 - **Cause:** [an earlier fix](bug-spring-nonseeking-handler-duplicates-records.md) made such a handler seek after every failure. The rollback processor then saw alternating exceptions, and reset its count.
-- **Fix:** only a cluster failure seeks. With a handler that seeks by itself, Spring has this loop regardless of the starter's wrapper.
+- **Fix:** only a cluster failure seeks. A handler that seeks by itself [had this loop too](bug-spring-rollback-only-recovery-never-commits.md).
 - **Test:** `ListenerErrorHandlerTest.nonSeekingHandlerCausesNoRollbackForTheListenersOwnFailure`.
