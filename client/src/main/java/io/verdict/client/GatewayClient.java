@@ -203,11 +203,17 @@ final class GatewayClient implements GatewayPool.Owner {
 
   /**
    * Sends a ping once to each event loop that leads any of the groups, also behind a backlog of
-   * writes. Its interval and the gateway's timeout bound what it adds to that backlog.
+   * writes. Its interval and the gateway's timeout bound what it adds to that backlog. The standby
+   * gets a copy meanwhile, since the backlog can outlast the leaders' silence timeout.
    */
   void sendToLeaders(int[] groupIds, Message message) {
     if (pool.getActiveConnection() != null && isClusterUpgraded()) {
-      sendToGateway(new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message)));
+      Message ping = new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message));
+      sendToGateway(ping);
+      Connection bypass = pool.getBypassConnection();
+      if (bypass != null) {
+        bypass.send(ping);
+      }
     }
   }
 

@@ -95,6 +95,11 @@ final class GatewayPool {
     return active == null ? null : active.connection;
   }
 
+  /** Returns the standby's connection while the active gateway's probe waits in a queue. */
+  @Nullable Connection getBypassConnection() {
+    return standby != null && comparisons.isStandbyAhead() ? standby.connection : null;
+  }
+
   /** Requires an active gateway. */
   ReturnAddress getReturnAddress() {
     Link gateway = requireNonNull(active);

@@ -15,6 +15,7 @@ final class PathComparisons {
   static final int GATEWAY = -1;
 
   private static final int MAX_LEADER_COMPARISONS = 8;
+  private static final int MAX_TRANSFER_DOUBLINGS = 6;
   private static final long UNANSWERED = -1;
 
   private static final class Comparison {
@@ -36,6 +37,9 @@ final class PathComparisons {
   private final Supplier<ClientTiming> timing;
   private final Map<Integer, Comparison> comparisonsByGroupId = new HashMap<>();
   private long cooldownEndNanos = Long.MIN_VALUE;
+
+  /** One for each defeat since the last cooldown ended. */
+  private int transferDoublingCount;
 
   PathComparisons(Clock clock, Supplier<ClientTiming> timing) {
     this.clock = clock;
@@ -89,6 +93,12 @@ final class PathComparisons {
     return hasFailed;
   }
 
+  /** Returns whether only the standby has answered the latest probe of the gateways. */
+  boolean isStandbyAhead() {
+    Comparison comparison = comparisonsByGroupId.get(GATEWAY);
+    return comparison != null && comparison.standbyRoundTripNanos != UNANSWERED;
+  }
+
   boolean isGatewaySilent() {
     return getGatewayWaitNanos() > timing.get().base().getDurableResponseNanos();
   }
@@ -114,10 +124,15 @@ final class PathComparisons {
   /**
    * Forgets the probes of the former gateway. On a saturated machine either path may lose at
    * random, and each change resends everything, so a defeat widens the margin of the next
-   * comparisons.
+   * comparisons. On a slow uplink the path that carries the writes always loses, so each defeat
+   * also doubles their transfer time.
    */
   void cancelComparisons() {
     if (isStandbyFaster()) {
+      transferDoublingCount =
+          clock.getActiveNanos() < cooldownEndNanos
+              ? Math.min(transferDoublingCount + 1, MAX_TRANSFER_DOUBLINGS)
+              : 1;
       cooldownEndNanos = clock.getActiveNanos() + timing.get().getGatewayCooldownNanos();
     }
     comparisonsByGroupId.clear();
@@ -130,11 +145,11 @@ final class PathComparisons {
             : comparison.activeRoundTripNanos;
     long marginNanos =
         comparison.startNanos < cooldownEndNanos
-            ? timing.get().getInitialResendNanos()
-            : timing.get().getGatewayMarginNanos();
+            ? (comparison.transferNanos << transferDoublingCount)
+                + timing.get().getInitialResendNanos()
+            : comparison.transferNanos + timing.get().getGatewayMarginNanos();
     return comparison.standbyRoundTripNanos != UNANSWERED
-        && activeNanos - comparison.transferNanos
-            > 2 * comparison.standbyRoundTripNanos + marginNanos;
+        && activeNanos > 2 * comparison.standbyRoundTripNanos + marginNanos;
   }
 
   private long getAgeNanos(Comparison comparison) {

@@ -97,6 +97,10 @@ final class PartitionLeader {
     return !isClosed && replica.isLeader() && replica.getTerm() == leaderEpoch;
   }
 
+  boolean isCutOff() {
+    return replica.isCutOff();
+  }
+
   int getGroupId() {
     return replica.getGroupId();
   }

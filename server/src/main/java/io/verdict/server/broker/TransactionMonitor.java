@@ -70,6 +70,9 @@ final class TransactionMonitor {
     /** In active time. */
     long startNanos;
 
+    /** The active time before which a lost contact with the producer is no reason to abort. */
+    long isolationEndNanos = Long.MIN_VALUE;
+
     long checkNanos;
     long inquiryNanos;
     long timeoutReplicationNanos;
@@ -261,6 +264,14 @@ final class TransactionMonitor {
     PartitionTransaction transaction = watch.transaction;
     if (nowNanos >= transaction.deadlineNanos) {
       return AbortReason.TIMED_OUT;
+    }
+    // An isolated leader may have a successor that the producer reaches. The shard would still obey
+    // its request once the network recovers.
+    if (watch.leader.isCutOff()) {
+      watch.isolationEndNanos = loop.getActiveNanos() + getTiming().getProducerSilenceNanos();
+    }
+    if (loop.getActiveNanos() < watch.isolationEndNanos) {
+      return null;
     }
     ProducerEpoch producer = new ProducerEpoch(transaction.id.producerId(), transaction.id.epoch());
     // A write of offsets records no connection, so its producer is unknown until its first ping.

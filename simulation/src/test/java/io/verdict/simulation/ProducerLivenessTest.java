@@ -1,0 +1,87 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Committed;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.message.MessageCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A running native producer commits although a leader does not hear from it for a while. */
+class ProducerLivenessTest {
+  private static final String LARGE_VALUE = "x".repeat(1_000_000);
+
+  private final Scenario scenario = Scenario.startCluster(3, 3, 1);
+  private final OutcomeClients clients = new OutcomeClients(scenario);
+  private final VerdictProducer<String, String> producer = clients.openProducer(null);
+
+  @BeforeEach
+  void createTopic() {
+    clients.createTopic();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1080, 1160, 1240, 1320})
+  void commitsAfterAnIsolatedLeaderHasRejoined(int isolationStartMillis) {
+    Transaction transaction = clients.flushTransaction(producer);
+    scenario.runFor(ofMillis(isolationStartMillis));
+    int groupId = scenario.cluster.getMetadata().getTopic("outcomes").groupIds()[0];
+    scenario.network.isolateHost(scenario.cluster.findLeader(groupId).getHost());
+    scenario.runFor(ofSeconds(4));
+    scenario.network.healLinks();
+    scenario.runFor(ofSeconds(10));
+
+    assertCommits(transaction);
+  }
+
+  @Test
+  void commitsALargeRecordOnASlowUplink() {
+    delayLargeMessages(ofSeconds(2));
+
+    assertThat(
+            clients.waitFor(
+                producer.commitRecordsAsync(
+                    "order", null, List.of(new ProducerRecord<>("outcomes", LARGE_VALUE)))))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void commitsWhilePingsWaitBehindTheWritesToAnotherPartition() {
+    clients.waitFor(clients.admin.createTopicAsync("uploads", 3, Map.of()));
+    scenario.runFor(ofSeconds(1));
+    delayLargeMessages(ofSeconds(3));
+    Transaction transaction = producer.beginTransaction();
+    for (int partition = 0; partition < 3; partition++) {
+      producer.sendRecord(transaction, new ProducerRecord<>("uploads", partition, "key", "small"));
+    }
+    clients.waitFor(producer.flushTransactionAsync(transaction));
+    producer.sendRecord(transaction, new ProducerRecord<>("uploads", 0, "key", LARGE_VALUE));
+    clients.waitFor(producer.flushTransactionAsync(transaction));
+
+    assertCommits(transaction);
+  }
+
+  private void delayLargeMessages(Duration delay) {
+    scenario.network.setInterceptor(
+        (sourceHost, targetHost, message) ->
+            sourceHost.equals("application")
+                    && MessageCodec.INSTANCE.encode(message).length >= LARGE_VALUE.length()
+                ? delay.toNanos()
+                : 0);
+  }
+
+  private void assertCommits(Transaction transaction) {
+    assertThat(clients.waitFor(producer.commitTransactionAsync(transaction)))
+        .isInstanceOf(Committed.class);
+  }
+}
