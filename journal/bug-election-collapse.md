@@ -88,4 +88,4 @@ Each row is one run, without a history check. Other load on the machine varied g
   about 400 messages per second, which saturate it at 2.5 ms each. After the load, a resolution took 1.3 s at 1.4 ms, 8.3 s at 2.5 ms and 20.6 s at 3 ms. At 5 ms it took over 29 s
   without any load, so no admission control can bound it.
 - On the stand-in at 40,000/s and 27 cores, [three runs](cost-of-the-fixes.md#elections-with-too-little-cpu) had no failed checkout, `UNKNOWN` or refusal. Only one of three runs without the fix had any,
-  so that is weak evidence. A cold start into that load was not repeated.
+  so that is weak evidence. A cold start into load has [its own account](bug-cold-start-into-load.md).

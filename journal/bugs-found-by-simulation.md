@@ -140,10 +140,10 @@ The first long run with gateways, deferrals, demotion, Kafka-protocol clients an
 |---|---|---|---|
 | 9234444 | `Committed` reported offset 191 for a record at 194 | A replica sent its deferral mark to the former leader. That one stored it without passing it on, and then skipped it as known in its own evidence read. The new leader called the offsets final | fixed, `DeferralMarkerTest` |
 | 9041277, 9161197, 9092718 | no commit while a key store stalls | On a node with both roles the store blocks checkpoints, so the log refuses writes, but only the controller was demoted | fixed, `CombinedNodeTest` |
-| 9172629 | a producer does not open | Its first gateway is cut off but answers probes, and the producer tries no other node; by reading, because the stale metadata lists the other brokers as demoted. `GatewayPool` now uses the bootstrap servers when its gateway shows no quorum | fixed, `TransactionTest`; the seed was not replayed |
-| 9061553 | one call is refused 2.2 s after a broker is cut off | probably the same gateway choice | not confirmed |
+| 9172629 | a producer does not open | Its first gateway is cut off but answers probes, and the producer tries no other node; by reading, because the stale metadata lists the other brokers as demoted. `GatewayPool` now uses the bootstrap servers when its gateway shows no quorum | fixed, `TransactionTest`; [replayed](changed-tests.md#confirmed-later) |
+| 9061553 | one call is refused 2.2 s after a broker is cut off | probably the same gateway choice | passes with that fix |
 | 9212187 | one call returns `UNKNOWN` after 0.8 s | the isolated node was still the relay of another broker, which was then declared down | [fixed](link-routing.md#false-failures-and-a-silent-relay) |
-| 9032712, 9092106, 9133966, 9153858 | a call is admitted 2.403 to 2.412 s after the quorum's loss | The manual counts 2.4 s from the last confirmation, which can arrive after the loss; the check counts from the loss. The evidence now expires one round trip earlier | fixed, `TransactionTest`; not replayed |
+| 9032712, 9092106, 9133966, 9153858 | a call is admitted 2.403 to 2.412 s after the quorum's loss | The manual counts 2.4 s from the last confirmation, which can arrive after the loss; the check counts from the loss. The evidence now expires one round trip earlier | fixed, `TransactionTest`; replayed |
 | 9153805 | a reader waits over 10 s for an open transaction after the faults | The check's error: it took a paused producer's queued attempts for returned calls, so an abandoned transaction began during the 10 s | the check now waits for them |
 | 9176224 | a Kafka producer does not commit within 20 s while one process is slow | A slow leader's successor became slow for a reason of its own. `HandoverPolicy` took that for load, and left it the groups for up to a minute. An open then outlasted the client's request timeout of 1.3 s | fixed: the first slow successor is demoted too |
 | 9057441 | `EXPIRED_COMMIT` | The check's error: it counts from the client's begin, and this stock transaction's first write was accepted 22 s later | it counts from the first stored write |

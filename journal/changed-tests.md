@@ -3,17 +3,17 @@
 A reviewer who wrote none of these changes restored each for 0.3.0, or compared it with its promise. [Earlier reviews](independent-check.md#review-of-changed-tests) cover other changes, and
 the simulator's queue limit has [its own account](bug-resolution-burst.md). With the restored checks, seeds 1 to 100 and 201 to 500 passed, which is too few to meet the rare failures below.
 
-Of the seven groups of changes that the review of 0.2.0 listed, two are restored, four in part, and one was not repeated:
+Of the seven groups of changes that the review of 0.2.0 listed, three are restored or confirmed, three are restored in part, and one is kept:
 
 | Group | State |
 |---|---|
-| `bench` times an answer earlier | [Kept](#kept), as strict. The saturated runs were not repeated |
+| `bench` times an answer earlier | [Kept](#kept), as strict. Saturated runs [still have late answers](bug-late-answers-without-cpu.md) |
 | The simulator's queue limit | Restored |
 | Discarded backups | [Restored in part](#restored-in-part) |
 | Lenient independent runs | Restored, and repeated under a light load |
 | Sessions, new consumers, pauses and Kafka clients' timeouts | Pauses are restored, new consumers and timeouts in part. The sessions of 8 s are [kept](#kept) |
 | Checks relaxed after failing seeds | Convergence and OffsetFetch are restored, large values and the V1 outcome in part. The rest is kept |
-| Fixes that were not confirmed | The planted bug is caught. The seeds are [not confirmed](#not-confirmed) |
+| Fixes that were not confirmed | The planted bug is caught. The seeds are [confirmed](#confirmed-later) |
 
 ## Restored
 
@@ -47,7 +47,7 @@ Of the seven groups of changes that the review of 0.2.0 listed, two are restored
 
 | Change | Why |
 |---|---|
-| `bench` times an answer when its future completes (c5226d1) | As strict: that is when the call returns. The removed time was the load generator's own queue. The client's queues still count, and the independent check times whole calls. The saturated runs with late answers were **not repeated** |
+| `bench` times an answer when its future completes (c5226d1) | As strict: that is when the call returns. The removed time was the load generator's own queue. The client's queues still count, and the independent check times whole calls. It still reports [late answers](bug-late-answers-without-cpu.md) on a saturated machine |
 | An outage ends when a majority listens, not at the restart command | As strict as the promise, which starts when a majority is reachable. The time from listening to serving counts |
 | Simulated clients avoid the broker that has just failed (2e9c633) | The limits are the same. The earlier model could draw one stalled broker indefinitely, which no server can prevent |
 | A stock transaction's `EXPIRED_COMMIT` counts from its first stored write | As strict as the promise: Kafka's begin sends nothing, so no transaction is open before. Native transactions still count from the begin |
@@ -61,11 +61,13 @@ In the last two, the groups were described every second. During each stall a con
 The first ended during a stall, so the check reported 2,385 transactions as lost for a group that was still waiting. Its data was not kept, so it was not shown that they were readable.
 Removing a silent member before its session ends would break the timeout that the consumer asked for, so no change was tried, and the workload keeps its 8 s.
 
-## Not confirmed
+## Confirmed later
 
-- Seed 9172629 and the four admissions after 2.4 s were not replayed. `TransactionTest` scripts their causes, in `opensThroughAnotherBootstrapServerIfItsOnlyBrokerShowsNoQuorum`
-  and `doesNotOpenOnEvidenceThatIsAboutToExpire`. The cause of seed 9061553, one needless refusal, is still a guess.
-- The admission after 2,407 ms in a [run at fc3ab6c](fault-isolation-results.md) was not examined.
+- Six seeds were replayed at fcfbb00, and each failed. Seeds 9172629 and 9061553 pass there with only 6384a91e's change of `GatewayPool`. The four admissions after 2.4 s
+  (9032712, 9092106, 9133966, 9153858) pass with only its shorter lifetime of evidence. A change also alters a seed's later events, so `TransactionTest` scripts the causes, in
+  `opensThroughAnotherBootstrapServerIfItsOnlyBrokerShowsNoQuorum` and `doesNotOpenOnEvidenceThatIsAboutToExpire`.
+- The admission after 2,407 ms in a [run at fc3ab6c](fault-isolation-results.md) shows no violation. That figure counts from before `bench` sends its kill requests.
+  The history check counts from the nodes' replies, and passed.
 - The seeds still omit group membership, security, Netty and RocksDB.
 
 ## Changed with the fixes of release 0.3

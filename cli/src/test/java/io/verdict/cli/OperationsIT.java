@@ -2,6 +2,7 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.io.MoreFiles;
 import io.verdict.bench.Benchmark;
@@ -21,6 +22,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class OperationsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -126,6 +129,40 @@ class OperationsIT {
                   .output())
           .containsOnlyOnce("before")
           .containsOnlyOnce("after");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "audit-misses-lost-records: a decision does not list its partitions",
+      withExceptions = MultipleFailuresError.class)
+  void auditReportsACommitWhoseRecordsARecoveryLost() throws Exception {
+    try (TestCluster cluster = TestCluster.startCluster(1, 3)) {
+      cluster.runClientCommand("topic", "create", "orders", "--partitions", "1");
+      waitUntilHealthy(cluster);
+      cluster.processes().getNode(4).killProcess();
+      await().atMost(TIMEOUT).until(() -> commitKey(cluster, "lost").exitCode() == 0);
+      replaceDisks(cluster, List.of(2, 3));
+      cluster.processes().getNode(4).startProcess();
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  cluster
+                      .runClientCommand("recover", "--accept-data-loss")
+                      .output()
+                      .contains("Recovered."));
+      waitUntilHealthy(cluster);
+      assertThat(commitKey(cluster, "lost").output()).contains("duplicate: true");
+      CommandResult records =
+          cluster.runClientCommand("consume", "orders", "--from-beginning", "--exit-at-end");
+      assertThat(records.exitCode()).as(records.error()).isZero();
+      assertThat(records.output()).isEmpty();
+
+      CommandResult audit = cluster.runClientCommand("audit");
+
+      // Only this assertion throws the expected exception type, so a failed setup fails the test.
+      assertAll(() -> assertThat(audit.exitCode()).as(audit.output()).isEqualTo(ExitCode.ERROR));
     }
   }
 

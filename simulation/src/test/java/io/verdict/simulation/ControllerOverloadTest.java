@@ -54,6 +54,22 @@ class ControllerOverloadTest {
   }
 
   @Test
+  @ExpectedToFail("cold-start-into-load: producers admit more calls than slow nodes can complete")
+  void commitsEveryAdmittedCallOfAColdStartIntoLoad() {
+    Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
+    List<SimulatedProducer> producers = Stream.generate(scenario::openProducer).limit(20).toList();
+    // Models nodes whose code is not compiled yet. There is no fault.
+    scenario.cluster.nodes.forEach(node -> node.getProcess().setMessageCost(ofMillis(2)));
+
+    List<CheckoutAttempt> attempts = offerCheckouts(scenario, producers);
+    attempts.addAll(offerCheckouts(scenario, producers));
+    scenario.runFor(ofSeconds(9));
+    scenario.cluster.nodes.forEach(node -> node.getProcess().setMessageCost(Duration.ZERO));
+
+    assertAnswers(scenario, attempts, COMMITTED, OVERLOADED);
+  }
+
+  @Test
   void stalledPartitionRefusesNoProducerOfOtherPartitions() {
     Scenario scenario = startCluster(CoordinatorConfig.DEFAULT.maxPendingRequests());
     SimulatedProducer stalledProducer = scenario.openProducer();

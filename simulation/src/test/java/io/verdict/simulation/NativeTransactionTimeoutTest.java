@@ -39,11 +39,12 @@ class NativeTransactionTimeoutTest {
   }
 
   @Test
-  void abortsAfterAnOutageBeyondItsTimeout() {
+  @ExpectedToFail("outage-counts-towards-native-timeout: the producer's deadline is fixed")
+  void commitsAfterAnOutageBeyondItsTimeout() {
     Transaction transaction = clients.flushTransaction(producer);
     stopMajority(scenario.cluster.controllers, ofSeconds(90));
 
-    assertTimedOut(transaction);
+    assertThat(commitTransaction(transaction)).isInstanceOf(Committed.class);
   }
 
   @Test

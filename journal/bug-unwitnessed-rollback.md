@@ -1,0 +1,8 @@
+# A snapshot from the last second before a crash loses a commit (open)
+
+- **Found by:** a review of 0.2.0's manual. It was shown only in the simulator.
+- **Shows:** controllers A and B store a commit while C is down, and all nodes and the producer crash at once. A returns to a snapshot from just before the commit.
+  If A and C elect a leader, the handle resolves as `ABORTED`. With a crash 1 s later, the commit survives.
+- **Cause:** B stores A's reported position up to 1 s later. Until then, the disks equal those of a crash before A's fsync, after which the abort is correct. So no check at startup can decide it.
+- **No fix was built.** A leader would have to store each follower's position before it counts the acknowledgement, and a follower the leader's. That adds a sequential fsync to every commit of every group.
+- **Test:** `RecentRollbackTest.keepsACommitFromDirectlyBeforeTheCrash`, expected to fail.

@@ -1,0 +1,41 @@
+package io.verdict.simulation;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.client.Outcome;
+import io.verdict.client.Transaction;
+import io.verdict.client.VerdictProducer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A producer's process gets no CPU from 100 ms before the timeout of an unanswered commit call. */
+class StarvedProducerTest {
+  @Test
+  void answersInTimeAfterAShortStarvation() {
+    assertThat(runCommitForTenSeconds(ofMillis(900))).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail("late-answers-without-cpu: the timeout leaves a margin of 1 s")
+  void answersInTimeAfterALongStarvation() {
+    assertThat(runCommitForTenSeconds(ofMillis(1_500))).isCompleted();
+  }
+
+  private static CompletableFuture<Outcome> runCommitForTenSeconds(Duration starvationDuration) {
+    Scenario scenario = Scenario.startCluster(3, 3, 1);
+    OutcomeClients clients = new OutcomeClients(scenario);
+    clients.createTopic();
+    VerdictProducer<String, String> producer = clients.openProducer(null);
+    Transaction transaction = clients.flushTransaction(producer);
+    scenario.cluster.controllers.forEach(node -> node.getProcess().pause());
+
+    CompletableFuture<Outcome> commit = producer.commitTransactionAsync(transaction);
+    scenario.runFor(ofMillis(8_900));
+    clients.pauseProcess(starvationDuration);
+    scenario.runFor(ofMillis(1_100));
+    return commit;
+  }
+}
