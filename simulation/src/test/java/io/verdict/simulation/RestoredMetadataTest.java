@@ -41,6 +41,56 @@ class RestoredMetadataTest {
     }
   }
 
+  @Test
+  void restoreOfANewerBackupExceedsTheEpochsAndGroupIdsOfAnEarlierRestore() throws IOException {
+    assertSecondRestoreRaisesEpochsAndGroupIds();
+  }
+
+  @Test
+  @ExpectedToFail("second-restore-lowers-leader-epochs: both backups are ahead of the clock")
+  void secondRestoreRaisesEpochsIfBothBackupsCloselyFollowARestore() throws IOException {
+    ClusterCopy.createBackup(scenario, new OutcomeClients(scenario).getNow())
+        .replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+
+    assertSecondRestoreRaisesEpochsAndGroupIds();
+  }
+
+  private void assertSecondRestoreRaisesEpochsAndGroupIds() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    ClusterCopy olderBackup = ClusterCopy.createBackup(scenario, clients.getNow());
+    restartNodes();
+    scenario.runFor(Duration.ofMinutes(1));
+    ClusterCopy newerBackup = ClusterCopy.createBackup(scenario, clients.getNow());
+    olderBackup.replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+    int lostEpoch = getLeaderEpoch();
+    int lostNextGroupId = getMetadata().getNextGroupId();
+
+    newerBackup.replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+
+    assertThat(getLeaderEpoch()).isGreaterThan(lostEpoch);
+    assertThat(getMetadata().getNextGroupId()).isGreaterThan(lostNextGroupId);
+  }
+
+  /** Kafka Streams moves a task only if this lag is within {@code acceptable.recovery.lag}. */
+  @Test
+  @ExpectedToFail("restored-changelog-blocks-streams-scale-out: the end offset follows the gap")
+  void readerOfAnIdleRestoredPartitionHasAnAcceptableLag() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    int groupId = getMetadata().getNextGroupId();
+    clients.createTopic();
+    long lastOffset = commitRecord(clients, "stored");
+
+    ClusterCopy.createBackup(scenario, clients.getNow()).replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+
+    SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(groupId));
+    assertThat(requireNonNull(leader.findPartition(groupId)).getLogEndOffset() - lastOffset)
+        .isLessThanOrEqualTo(10_000);
+  }
+
   /** A reader's checkpoint outside the cluster is not rolled back by a restore. */
   @Test
   void noRestoreReusesTheOffsetOfALostRecord() throws IOException {

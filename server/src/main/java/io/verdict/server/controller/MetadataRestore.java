@@ -8,6 +8,7 @@ import io.verdict.protocol.metadata.PartitionChanges;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.server.raft.Replica;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,9 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
   /** Limits the effect of a wrong clock. */
   private static final long MAX_AGE_SECONDS = Duration.ofDays(365).toSeconds();
 
+  private static final long CLOCK_ORIGIN_MILLIS =
+      Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+
   /** Returns no changes once the metadata has an entry from after the restore. */
   List<Change> planChanges(ClusterMetadata metadata, Replica replica, long wallClockMillis) {
     if (isApplied(metadata, replica)) {
@@ -31,7 +35,8 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
         new SetNextGroupId(
             skipValues(
                 metadata.getUnreservedGroupId(),
-                RecoveryPlanner.SKIPPED_GROUP_ID_COUNT + getAgeSeconds(wallClockMillis))));
+                RecoveryPlanner.SKIPPED_GROUP_ID_COUNT,
+                wallClockMillis)));
     return changes;
   }
 
@@ -47,8 +52,7 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
           partition.leaderId(),
           partition.leaderIncarnationId(),
           skipValues(
-              partition.leaderEpoch(),
-              PartitionMetadata.MIN_RESTORE_EPOCH_COUNT + getAgeSeconds(wallClockMillis)));
+              partition.leaderEpoch(), PartitionMetadata.MIN_RESTORE_EPOCH_COUNT, wallClockMillis));
     }
     return partitions.toChanges();
   }
@@ -64,8 +68,13 @@ public record MetadataRestore(long backupWallClockMillis, long lastTerm) {
             (wallClockMillis - backupWallClockMillis) / 1_000, 0, MAX_AGE_SECONDS);
   }
 
-  /** Uses at most half of the remaining values. */
-  private static int skipValues(int value, int count) {
-    return value + Math.min(count, (Integer.MAX_VALUE - value) / 2);
+  /**
+   * Also reaches the seconds since {@link #CLOCK_ORIGIN_MILLIS}, which exceed the result of an
+   * earlier restore of another backup. Uses at most half of the remaining values.
+   */
+  private int skipValues(int value, int minCount, long wallClockMillis) {
+    long clockSeconds = (wallClockMillis - CLOCK_ORIGIN_MILLIS) / 1_000;
+    long count = Math.max((long) minCount + getAgeSeconds(wallClockMillis), clockSeconds - value);
+    return value + (int) Math.min(count, (Integer.MAX_VALUE - value) / 2);
   }
 }
