@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -37,6 +38,8 @@ import org.slf4j.LoggerFactory;
  * completed without an offset.
  */
 final class PendingSends {
+  private static final int LARGE_TRANSACTION_BYTES = 1 << 20;
+
   private final OutcomeProducer<byte[], byte[]> producer;
   private final Transaction transaction;
   private final ScheduledExecutorService scheduler;
@@ -49,6 +52,7 @@ final class PendingSends {
   private final Deque<Send> sends = new ArrayDeque<>();
   private volatile boolean isWriteUnacknowledged;
   private int recordCount;
+  private long payloadBytes;
   private boolean isSealed;
   private @Nullable Future<?> flushTimer;
   private @Nullable Send lastSend;
@@ -157,6 +161,25 @@ final class PendingSends {
     return !wasSealed;
   }
 
+  /**
+   * Waits up to {@code timeoutMillis} for the writes of a large transaction, whose transfer could
+   * exhaust the commit's own timeout. Must precede the first commit or abort call.
+   */
+  void flushLargeTransaction(long timeoutMillis) {
+    synchronized (this) {
+      if (payloadBytes < LARGE_TRANSACTION_BYTES) {
+        return;
+      }
+    }
+    try {
+      producer.flushTransactionAsync(transaction).get(timeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException failure) {
+      // The commit call reports the outcome.
+    }
+  }
+
   /** Completes all sends; without offsets if {@code positions} is empty. */
   void completeSends(List<RecordPosition> positions) {
     completeSends(Integer.MAX_VALUE, positions, null);
@@ -195,6 +218,8 @@ final class PendingSends {
     }
     producer.sendRecord(transaction, record);
     Send send = new Send(recordCount++, record, callback, new CompletableFuture<>());
+    payloadBytes += record.key() == null ? 0 : record.key().length;
+    payloadBytes += record.value() == null ? 0 : record.value().length;
     sends.add(send);
     lastSend = send;
     if (flushTimer == null) {

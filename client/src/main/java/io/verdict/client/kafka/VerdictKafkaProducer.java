@@ -220,7 +220,10 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   @Override
   public void commitTransaction() {
     long startNanos = System.nanoTime();
-    CurrentTransaction ending = sealTransaction();
+    CurrentTransaction ending = getCurrentTransaction();
+    if (sealTransaction(ending)) {
+      ending.sends().flushLargeTransaction(maxBlockMillis / 2 - DEFAULT_COMMIT_TIMEOUT_MILLIS);
+    }
     FinalOutcome outcome;
     try {
       outcome =
@@ -255,7 +258,8 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     if (current == null) {
       return;
     }
-    CurrentTransaction ending = sealTransaction();
+    CurrentTransaction ending = getCurrentTransaction();
+    sealTransaction(ending);
     Outcome outcome = Objects.requireNonNull(producer).abortTransaction(ending.transaction());
     if (!(resolveOutcome(ending, outcome, System.nanoTime()) instanceof Aborted aborted)) {
       throw new IllegalStateException(
@@ -386,14 +390,13 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     }
   }
 
-  /** Also works after a close, so that a commit in doubt is still reported as such. */
-  private CurrentTransaction sealTransaction() {
-    CurrentTransaction ending = getCurrentTransaction();
+  /** Returns false if it already had a commit or abort call. */
+  private static boolean sealTransaction(CurrentTransaction ending) {
     ending.sends().checkNotInCallback();
-    ending.sends().sealSends();
-    return ending;
+    return ending.sends().sealSends();
   }
 
+  /** Also works after a close, so that a commit in doubt is still reported as such. */
   private CurrentTransaction getCurrentTransaction() {
     CurrentTransaction open = current;
     if (open == null) {

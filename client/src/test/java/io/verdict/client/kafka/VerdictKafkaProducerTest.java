@@ -204,6 +204,27 @@ class VerdictKafkaProducerTest {
   }
 
   @Test
+  void writesALargeTransactionBeforeItsCommitTimeoutStarts() throws Exception {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    nativeProducer = replaceFlush(written);
+    try (var producer = beginTransaction(60_000)) {
+      ProducerRecord<String, String> largeRecord =
+          new ProducerRecord<>("orders", "x".repeat(600_000));
+      producer.send(largeRecord);
+      Future<RecordMetadata> send = producer.send(largeRecord);
+      CompletableFuture<Void> commit = CompletableFuture.runAsync(producer::commitTransaction);
+      while (!commit.isDone() && written.getNumberOfDependents() == 0) {
+        Thread.sleep(1);
+      }
+      assertThat(cluster.getCommittedRecords().size()).isZero();
+
+      written.complete(null);
+      commit.get();
+      assertThat(send.get().hasOffset()).isTrue();
+    }
+  }
+
+  @Test
   void completesASendAfterAnInterruptedFlush() {
     CompletableFuture<Void> written = new CompletableFuture<>();
     nativeProducer = replaceFlush(written);
