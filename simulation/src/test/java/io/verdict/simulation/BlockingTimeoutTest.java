@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens to a transaction that readers cannot pass. Durations are simulated time. */
 class BlockingTimeoutTest {
@@ -90,6 +91,17 @@ class BlockingTimeoutTest {
   }
 
   @Test
+  void stalledCommitWithALongTimeoutBlocksOthersAndCommits() {
+    assertThat(commitWithStalledWrite(60_000)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail("short-timeout-aborts-commit-early: a broker takes it for a retried attempt")
+  void stalledCommitWithAShortTimeoutBlocksOthersAndCommits() {
+    assertThat(commitWithStalledWrite(8_000)).isInstanceOf(Committed.class);
+  }
+
+  @Test
   void backlogOfStalledAttemptsIsNotRetried() {
     dropAuditWrites();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
@@ -150,11 +162,33 @@ class BlockingTimeoutTest {
     assertThat(outcomes).hasOnlyElementsOfType(Committed.class);
   }
 
+  private Outcome commitWithStalledWrite(int timeoutMillis) {
+    VerdictProducer<byte[], byte[]> producer = openProducer(4, timeoutMillis);
+    dropAuditWrites();
+    Transaction transaction = producer.beginTransaction();
+    producer.sendRecord(transaction, createRecord("orders"));
+    producer.sendRecord(transaction, createRecord("audit"));
+    CompletableFuture<Outcome> stalled = producer.commitTransactionAsync(transaction);
+    commitRecord(producer);
+    commitRecord(otherProducer);
+    scenario.runFor(ofSeconds(1));
+    scenario.simulation.setInterceptor((source, target, message) -> 0);
+    return awaitResult(stalled);
+  }
+
   private VerdictProducer<byte[], byte[]> openProducer(int number) {
+    return openProducer(number, 60_000);
+  }
+
+  private VerdictProducer<byte[], byte[]> openProducer(int number, int timeoutMillis) {
     scenario.runFor(ofSeconds(1));
     SimulatedProducer producer =
         new SimulatedProducer(
-            scenario.context, scenario.cluster.createClientConfig(), 1_000 + number, -1, 60_000);
+            scenario.context,
+            scenario.cluster.createClientConfig(),
+            1_000 + number,
+            -1,
+            timeoutMillis);
     scenario.waitUntil(ofSeconds(10), producer::isOpen);
     return producer.getClient();
   }
