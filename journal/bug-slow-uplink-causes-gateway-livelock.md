@@ -3,6 +3,10 @@
 - **Found by:** an independent tester of the clients.
 - **Showed:** at 8 Mbit/s, every `commitRecords` of a 1 MB record transmitted 8.7 MB and returned `UNKNOWN`. `KafkaProducer` needed 1.2 s.
 - **Cause:** the comparison of the two gateways assumed 10 MB/s. The probe behind the record always lost, and each change of gateway sent the record again.
-- **Fix:** each lost comparison doubles the assumed transfer time, up to 64 times, until no comparison has been lost for 5 s.
-- **Cost:** the first such commits still take 6 s. Within 5 s of one change, a producer with a large backlog leaves a second slow gateway later.
-- **Test:** `ProducerLivenessTest.commitsALargeRecordOnASlowUplink`.
+- **First fix:** each lost comparison doubles the transfer time of the next ones, up to 64 times. An independent reviewer found that the first call of each producer still
+  timed out: the resend and connection timeouts kept their assumption, and the test's copies shared no bandwidth.
+- **Fix:** for 5 s after a lost comparison, all three also allow for a link that is 32 times slower, by at most 3 s. At 8 and 4 Mbit/s, 9 of 9 calls committed.
+- **Cost:** within those 5 s, a producer with a large backlog resends later, and leaves a second slow gateway later.
+- **Open:** the first change of gateway still sends the record twice, so a record that needs half of `commit.timeout.ms` times out. Allowing for the slow link
+  from the start would delay every failover from a paused gateway.
+- **Tests:** `ProducerLivenessTest.commitsALargeRecordOnASlowUplink`. `commitsARecordWhoseTransferTakesMostOfTheCommitTimeout` is expected to fail.

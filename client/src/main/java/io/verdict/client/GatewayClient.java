@@ -41,6 +41,7 @@ final class GatewayClient implements GatewayPool.Owner {
   /** Timeouts allow for a link of 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
+  private static final int SLOW_UPLINK_FACTOR = 32;
   private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
 
   /** Receives the events of the cluster. */
@@ -299,8 +300,13 @@ final class GatewayClient implements GatewayPool.Owner {
     requireNonNull(pool.getActiveConnection()).send(message);
   }
 
+  /** A gateway may have seemed slow because the uplink is, and each resend would add to that. */
   private long getTransferNanos() {
-    return unacknowledgedBytes * TRANSFER_NANOS_PER_BYTE;
+    long transferNanos = unacknowledgedBytes * TRANSFER_NANOS_PER_BYTE;
+    return pool.isInCooldown()
+        ? transferNanos
+            + Math.min(SLOW_UPLINK_FACTOR * transferNanos, getTiming().getConnectionTimeoutNanos())
+        : transferNanos;
   }
 
   /** Under overload probes wait in queues too, and a change of gateway would resend everything. */

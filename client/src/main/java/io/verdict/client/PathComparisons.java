@@ -99,6 +99,10 @@ final class PathComparisons {
     return comparison != null && comparison.standbyRoundTripNanos != UNANSWERED;
   }
 
+  boolean isInCooldown() {
+    return clock.getActiveNanos() < cooldownEndNanos;
+  }
+
   boolean isGatewaySilent() {
     return getGatewayWaitNanos() > timing.get().base().getDurableResponseNanos();
   }
@@ -130,9 +134,7 @@ final class PathComparisons {
   void cancelComparisons() {
     if (isStandbyFaster()) {
       transferDoublingCount =
-          clock.getActiveNanos() < cooldownEndNanos
-              ? Math.min(transferDoublingCount + 1, MAX_TRANSFER_DOUBLINGS)
-              : 1;
+          isInCooldown() ? Math.min(transferDoublingCount + 1, MAX_TRANSFER_DOUBLINGS) : 1;
       cooldownEndNanos = clock.getActiveNanos() + timing.get().getGatewayCooldownNanos();
     }
     comparisonsByGroupId.clear();

@@ -11,11 +11,14 @@ import io.verdict.protocol.message.MessageCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running native producer commits although a leader does not hear from it for a while. */
 class ProducerLivenessTest {
@@ -44,22 +47,23 @@ class ProducerLivenessTest {
     assertCommits(transaction);
   }
 
-  @Test
-  void commitsALargeRecordOnASlowUplink() {
-    delayLargeMessages(ofSeconds(2));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void commitsALargeRecordOnASlowUplink(int transferSeconds) {
+    assertCommitsOnASharedUplink(ofSeconds(transferSeconds));
+  }
 
-    assertThat(
-            clients.waitFor(
-                producer.commitRecordsAsync(
-                    "order", null, List.of(new ProducerRecord<>("outcomes", LARGE_VALUE)))))
-        .isInstanceOf(Committed.class);
+  @Test
+  @ExpectedToFail("The first change of gateway sends the record again")
+  void commitsARecordWhoseTransferTakesMostOfTheCommitTimeout() {
+    assertCommitsOnASharedUplink(ofSeconds(5));
   }
 
   @Test
   void commitsWhilePingsWaitBehindTheWritesToAnotherPartition() {
     clients.waitFor(clients.admin.createTopicAsync("uploads", 3, Map.of()));
     scenario.runFor(ofSeconds(1));
-    delayLargeMessages(ofSeconds(3));
+    delayLargeMessages(ofSeconds(3)::toNanos);
     Transaction transaction = producer.beginTransaction();
     for (int partition = 0; partition < 3; partition++) {
       producer.sendRecord(transaction, new ProducerRecord<>("uploads", partition, "key", "small"));
@@ -71,12 +75,28 @@ class ProducerLivenessTest {
     assertCommits(transaction);
   }
 
-  private void delayLargeMessages(Duration delay) {
+  /** Each copy of the record waits for the earlier ones, on any connection. */
+  private void assertCommitsOnASharedUplink(Duration transferTime) {
+    AtomicLong transferEndNanos = new AtomicLong();
+    delayLargeMessages(
+        () -> {
+          long nowNanos = scenario.context.simulator.getNowNanos();
+          transferEndNanos.set(Math.max(transferEndNanos.get(), nowNanos) + transferTime.toNanos());
+          return transferEndNanos.get() - nowNanos;
+        });
+    List<ProducerRecord<String, String>> records =
+        List.of(new ProducerRecord<>("outcomes", LARGE_VALUE));
+
+    assertThat(clients.waitFor(producer.commitRecordsAsync("order", null, records)))
+        .isInstanceOf(Committed.class);
+  }
+
+  private void delayLargeMessages(LongSupplier delayNanos) {
     scenario.network.setInterceptor(
         (sourceHost, targetHost, message) ->
             sourceHost.equals("application")
                     && MessageCodec.INSTANCE.encode(message).length >= LARGE_VALUE.length()
-                ? delay.toNanos()
+                ? delayNanos.getAsLong()
                 : 0);
   }
 
