@@ -2,6 +2,7 @@ package io.verdict.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.verdict.client.Committed;
 import io.verdict.protocol.message.RaftMessage;
@@ -124,6 +125,26 @@ class CompactedRecoveryTest {
     recoverWithout(hosts.subList(0, lostCount));
 
     assertThat(readKeys()).contains("key0", "key1", "key2", "key3");
+  }
+
+  @Test
+  void waitsForAnUnreachableSurvivorBesideAFullOne() throws IOException {
+    List<SimulatedNode> hosts = createTopic(5, 0);
+    fillDisk(hosts.get(4));
+    commitRecord("latest", "value");
+    hosts.get(3).killProcess();
+    List<SimulatedNode> lostNodes = hosts.subList(0, 3);
+    lostNodes.forEach(SimulatedNode::eraseDisk);
+    scenario.simulation.monitor.resetHistory();
+    lostNodes.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofMinutes(2));
+
+    var procedure = new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario));
+    assertThatThrownBy(procedure::recoverCluster)
+        .hasMessageContaining("Start every surviving node");
+    recoverWithout(List.of());
+
+    assertThat(readKeys()).contains("key0", "latest");
   }
 
   @Test

@@ -80,6 +80,10 @@ public final class ReplicaInventory {
     if (!GroupIds.isPartition(groupId) || !best.stream().allMatch(StoredReplica::diskFull)) {
       return Optional.empty();
     }
+    // Its vote could form a majority without a member that has not answered and has a longer log.
+    if (!nodeIds.containsAll(getMemberIds(groupId))) {
+      return Optional.empty();
+    }
     return listSurvivors(groupId).stream()
         .filter(replica -> !replica.diskFull())
         .filter(replica -> LOG_END_ORDER.compare(replica, best.get(0)) == 0)
