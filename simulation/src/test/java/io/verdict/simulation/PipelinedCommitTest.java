@@ -573,6 +573,115 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "synchronous-rewind-matched-as-retry: the rewind equals the retry",
+      withExceptions = AssertionError.class)
+  void rewindBeforeTheRetryOfAnEqualCommitIsStoredOrFails() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.sendConflictingCommit(1);
+    pipeline.writeOffset(3);
+    pipeline.commitTransaction();
+
+    pipeline.sendCommits(1);
+
+    long expectedOffset = awaitLastError() == Errors.NONE ? 2 : 3;
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(expectedOffset);
+  }
+
+  @Test
+  void rewindAfterARetryAndATransactionIsRefusedWhileAnEqualRetryIsDue() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.writeOffset(1);
+    pipeline.commitTransaction();
+    pipeline.sendCommits(2);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    pipeline.commitTransaction();
+
+    pipeline.sendCommits(1);
+
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(3);
+  }
+
+  @Test
+  void commitOfTheStoredOffsetSucceedsWhileAnotherPartitionsRetryIsDue() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    OffsetCommitRequestData other = pipeline.commit.duplicate();
+    var secondTopic = KafkaRequests.createOffsetCommit(GROUP_ID, 6).topics().get(0);
+    other.setTopics(List.of(other.topics().get(0), secondTopic.setName(Topics.PERMANENT.get(1))));
+    pipeline.sendConflictingCommit(1);
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(2);
+    pipeline.commitTransaction();
+
+    sendRequest(pipeline.socket, other);
+    pipeline.sendCommits(1);
+    awaitLastError();
+
+    assertThat(errors).endsWith(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NONE);
+  }
+
+  @Test
+  void rewindBetweenTheRetriesOfEqualCommitsIsAppliedOrFails() {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.writeOffset(1);
+    pipeline.commitTransaction();
+    pipeline.sendCommits(2);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    errors.clear();
+
+    // The first retry, a commit of offset 6, the rewind, and the second retry.
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(10));
+    pipeline.sendCommitOfOffset(6);
+    scenario.runFor(Duration.ofMillis(10));
+    pipeline.sendCommits(2);
+    if (awaitLastError() != Errors.NONE) {
+      pipeline.sendCommits(1);
+      awaitLastError();
+    }
+
+    Errors rewindError = errors.get(2);
+    assertThat(fetchOffset(pipeline.client))
+        .as("errors=%s", errors)
+        .isEqualTo(rewindError == Errors.NONE ? 2 : 6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "1, false", "2, false"})
+  void callThatCountsAsAThirdAttemptKeepsItsPosition(int callCount, boolean hasLaterCommit) {
+    Pipeline pipeline = new Pipeline(/* isMember= */ true);
+    pipeline.sendConflictingCommit(1);
+    pipeline.sendCommits(1);
+    scenario.runFor(Duration.ofMillis(20));
+    pipeline.writeOffset(3);
+    pipeline.commitTransaction();
+    // The first call's two retries count as the first two attempts of an ambiguous call.
+    for (int retryCount = 0; retryCount < 2; retryCount++) {
+      pipeline.sendCommits(1);
+      assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+    scenario.runFor(Duration.ofSeconds(1));
+    pipeline.writeOffset(4);
+    pipeline.commitTransaction();
+    pipeline.sendCommits(callCount);
+    assertThat(awaitLastError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    if (hasLaterCommit) {
+      pipeline.sendCommitOfOffset(6);
+    }
+    scenario.runFor(Duration.ofMillis(100));
+
+    pipeline.sendCommits(callCount);
+
+    awaitLastError();
+    assertThat(fetchOffset(pipeline.client)).isEqualTo(hasLaterCommit ? 6 : 2);
+  }
+
+  @Test
   void librdkafkasHeartbeatIntervalExceedsTheLongestWaitOfACommit() {
     Pipeline pipeline = new Pipeline(/* isMember= */ false);
     sendRequest(
@@ -608,6 +717,12 @@ class PipelinedCommitTest implements SimulatedSocket.Handler {
       for (int index = 0; index < commitCount; index++) {
         sendRequest(socket, commit);
       }
+    }
+
+    void sendCommitOfOffset(long offset) {
+      OffsetCommitRequestData request = commit.duplicate();
+      request.topics().get(0).partitions().get(0).setCommittedOffset(offset);
+      sendRequest(socket, request);
     }
 
     void sendConflictingCommit(long transactionOffset) {

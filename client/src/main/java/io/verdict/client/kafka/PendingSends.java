@@ -54,6 +54,7 @@ final class PendingSends {
   private int recordCount;
   private long payloadBytes;
   private boolean isSealed;
+  private boolean isCommitDelayed;
   private @Nullable Future<?> flushTimer;
   private @Nullable Send lastSend;
 
@@ -162,21 +163,32 @@ final class PendingSends {
   }
 
   /**
-   * Waits up to {@code timeoutMillis} for the writes of a large transaction, whose transfer could
-   * exhaust the commit's own timeout. Must precede the first commit or abort call.
+   * Seals the sends, and waits up to {@code timeoutMillis} for the writes of a large transaction,
+   * whose transfer could exhaust the commit's own timeout. The caller must commit next.
    */
-  void flushLargeTransaction(long timeoutMillis) {
+  void prepareCommit(long timeoutMillis) {
+    CompletableFuture<Void> written;
     synchronized (this) {
-      if (payloadBytes < LARGE_TRANSACTION_BYTES) {
+      if (!sealSends() || payloadBytes < LARGE_TRANSACTION_BYTES) {
         return;
       }
+      written = producer.flushTransactionAsync(transaction);
+      isCommitDelayed = true;
     }
     try {
-      producer.flushTransactionAsync(transaction).get(timeoutMillis, TimeUnit.MILLISECONDS);
+      written.get(timeoutMillis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException failure) {
       // The commit call reports the outcome.
+    }
+  }
+
+  /** Starts the commit that waits in {@link #prepareCommit}, so that a close does not abort it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The waiting caller gets the same outcome.
+  synchronized void startDelayedCommit() {
+    if (isCommitDelayed) {
+      producer.commitTransactionAsync(transaction);
     }
   }
 

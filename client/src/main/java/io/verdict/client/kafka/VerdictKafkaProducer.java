@@ -221,9 +221,8 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   public void commitTransaction() {
     long startNanos = System.nanoTime();
     CurrentTransaction ending = getCurrentTransaction();
-    if (sealTransaction(ending)) {
-      ending.sends().flushLargeTransaction(maxBlockMillis / 2 - DEFAULT_COMMIT_TIMEOUT_MILLIS);
-    }
+    ending.sends().checkNotInCallback();
+    ending.sends().prepareCommit(maxBlockMillis / 2 - DEFAULT_COMMIT_TIMEOUT_MILLIS);
     FinalOutcome outcome;
     try {
       outcome =
@@ -258,8 +257,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     if (current == null) {
       return;
     }
-    CurrentTransaction ending = getCurrentTransaction();
-    sealTransaction(ending);
+    CurrentTransaction ending = sealTransaction();
     Outcome outcome = Objects.requireNonNull(producer).abortTransaction(ending.transaction());
     if (!(resolveOutcome(ending, outcome, System.nanoTime()) instanceof Aborted aborted)) {
       throw new IllegalStateException(
@@ -321,6 +319,9 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
           && open.sends().sealSends()
           && opened.abortTransaction(open.transaction()) instanceof Aborted aborted) {
         open.sends().failSends(open.sends().createException(aborted));
+      }
+      if (open != null) {
+        open.sends().startDelayedCommit();
       }
       opened.close(timeout);
     }
@@ -390,13 +391,14 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     }
   }
 
-  /** Returns false if it already had a commit or abort call. */
-  private static boolean sealTransaction(CurrentTransaction ending) {
+  /** Also works after a close, so that a commit in doubt is still reported as such. */
+  private CurrentTransaction sealTransaction() {
+    CurrentTransaction ending = getCurrentTransaction();
     ending.sends().checkNotInCallback();
-    return ending.sends().sealSends();
+    ending.sends().sealSends();
+    return ending;
   }
 
-  /** Also works after a close, so that a commit in doubt is still reported as such. */
   private CurrentTransaction getCurrentTransaction() {
     CurrentTransaction open = current;
     if (open == null) {

@@ -203,8 +203,10 @@ class VerdictKafkaProducerTest {
     return producer;
   }
 
-  @Test
-  void writesALargeTransactionBeforeItsCommitTimeoutStarts() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesALargeTransactionBeforeItsCommitTimeoutStarts(boolean closesMeanwhile)
+      throws Exception {
     CompletableFuture<Void> written = new CompletableFuture<>();
     nativeProducer = replaceFlush(written);
     try (var producer = beginTransaction(60_000)) {
@@ -217,6 +219,9 @@ class VerdictKafkaProducerTest {
         Thread.sleep(1);
       }
       assertThat(cluster.getCommittedRecords().size()).isZero();
+      if (closesMeanwhile) {
+        producer.close();
+      }
 
       written.complete(null);
       commit.get();
