@@ -47,6 +47,20 @@ class ProducerLivenessTest {
     assertCommits(transaction);
   }
 
+  @Test
+  void commitsIfThePingsConnectionRecoversAfterThoseOfTheReplicas() {
+    Transaction transaction = clients.flushTransaction(producer);
+    scenario.cluster.brokers.forEach(broker -> scenario.network.isolateHost(broker.getHost()));
+    scenario.runFor(ofSeconds(4));
+    scenario.network.healLinks();
+    scenario.network.isolateHost("application");
+    scenario.runFor(ofSeconds(3));
+    scenario.network.healLinks();
+    scenario.runFor(ofSeconds(10));
+
+    assertCommits(transaction);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void commitsALargeRecordOnASlowUplink(int transferSeconds) {
