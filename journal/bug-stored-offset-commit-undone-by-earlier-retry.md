@@ -6,3 +6,4 @@
 - **Fix:** it is refused while the connection expects the retry of a different commit.
 - **Test:** `PipelinedCommitTest.commitOfTheStoredOffsetIsRefusedWhileAnotherRetryIsDue`.
 - **Open:** its script still fails, in 1 of 908 rounds instead of 74 of 404. A build without either change fails in 2 of 930. That cause is unknown.
+- **Open:** its script still fails in about 1 of 900 rounds, because [a rewind can count as a retry](bug-synchronous-rewind-matched-as-retry.md).

@@ -45,6 +45,7 @@ final class RefusedCommits implements ConnectionAttachment {
   /** The retries that are still due if the requests that were matched to them were new calls. */
   private final Queue<Retry> possibleRetries = new ArrayDeque<>();
 
+  private final RefusedOffsets refusedOffsets = new RefusedOffsets();
   private long lastRefusalNanos = Long.MIN_VALUE;
 
   /** Until then, calls may overlap, so an attempt's number may belong to another call. */
@@ -52,6 +53,7 @@ final class RefusedCommits implements ConnectionAttachment {
 
   void recordRefusal(OffsetCommitRequestData commit, Attempt attempt, long refusalNanos) {
     lastRefusalNanos = refusalNanos;
+    refusedOffsets.recordRefusal(commit, refusalNanos);
     long requestHash = GroupConflicts.hashResource(commit);
     if (attempt.number() < MAX_ATTEMPT_COUNT) {
       var next =
@@ -70,6 +72,7 @@ final class RefusedCommits implements ConnectionAttachment {
     long minRefusalNanos = arrivalNanos - timing.getCommitRetryTimeoutNanos();
     expectedRetries.removeIf(retry -> retry.refusalNanos() < minRefusalNanos);
     possibleRetries.removeIf(retry -> retry.refusalNanos() < minRefusalNanos);
+    refusedOffsets.removeRefusalsBefore(minRefusalNanos);
     if (expectedRetries.isEmpty() && possibleRetries.isEmpty()) {
       return Attempt.createFirst(arrivalNanos);
     }
@@ -83,11 +86,12 @@ final class RefusedCommits implements ConnectionAttachment {
     return retry.attempt();
   }
 
-  /** Returns whether the retry of a commit that differs from {@code commit} may still arrive. */
+  /** Returns whether a retry may still arrive that changes an offset of {@code commit}. */
   boolean expectsOtherRetry(OffsetCommitRequestData commit) {
     long requestHash = GroupConflicts.hashResource(commit);
     return Stream.concat(expectedRetries.stream(), possibleRetries.stream())
-        .anyMatch(retry -> retry.requestHash() != requestHash);
+            .anyMatch(retry -> retry.requestHash() != requestHash)
+        && refusedOffsets.mayHaveOtherValue(commit);
   }
 
   private @Nullable Retry pollRetry(long requestHash, long arrivalNanos, long backoffNanos) {

@@ -43,7 +43,8 @@ final class RefusedOffsets {
     return overflowNanos >= minRefusalNanos
         || hashOffsets(commit).entrySet().stream()
             .anyMatch(
-                offset -> getOtherValueNanos(offset.getKey(), offset.getValue()) >= minRefusalNanos);
+                offset ->
+                    getOtherValueNanos(offset.getKey(), offset.getValue()) >= minRefusalNanos);
   }
 
   private long getOtherValueNanos(long keyHash, long valueHash) {
