@@ -2,9 +2,12 @@ package io.verdict.spring;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -16,12 +19,9 @@ import org.springframework.beans.BeansException;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.core.log.LogAccessor;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
-import org.springframework.kafka.listener.ConsumerSeekAware.ConsumerSeekCallback;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
-import org.springframework.kafka.listener.adapter.MessagingMessageListenerAdapter;
-import org.springframework.kafka.support.KafkaUtils;
 
 /**
  * With a listener that returns a future, or with {@code asyncAcks}, a container pauses until its
@@ -31,7 +31,20 @@ import org.springframework.kafka.support.KafkaUtils;
 final class AsyncAcknowledgments {
   private static final LogAccessor LOGGER = new LogAccessor(AsyncAcknowledgments.class);
 
+  /** Records are compared by identity, and each delivery after a seek is a new instance. */
+  private static final Set<ConsumerRecord<?, ?>> SUPERSEDED_RECORDS =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private AsyncAcknowledgments() {}
+
+  /** A seek redelivers {@code record}, so a later failure of its future must not seek again. */
+  static void markSuperseded(ConsumerRecord<?, ?> record) {
+    SUPERSEDED_RECORDS.add(record);
+  }
+
+  static boolean isSuperseded(ConsumerRecord<?, ?> record) {
+    return SUPERSEDED_RECORDS.contains(record);
+  }
 
   /** Keeps the container from awaiting or committing {@code records} and later ones of its poll. */
   static void discardRecords(
@@ -59,12 +72,13 @@ final class AsyncAcknowledgments {
   }
 
   /**
-   * Returns whether the failure of an earlier record's future has caused a seek to before {@code
-   * record}. The container reports such failures one at a time.
+   * Returns whether a rollback or the failure of an earlier record's future has caused a seek to
+   * before {@code record}. The container reports such failures one at a time.
    */
-  static boolean isRedeliveryPending(ConsumerRecord<?, ?> record, Consumer<?, ?> consumer) {
+  static boolean isRedelivered(ConsumerRecord<?, ?> record, Consumer<?, ?> consumer) {
     try {
-      return consumer.position(getPartition(record), Duration.ZERO) <= record.offset();
+      return isSuperseded(record)
+          || consumer.position(getPartition(record), Duration.ZERO) <= record.offset();
     } catch (TimeoutException unknownPosition) {
       return false;
     }
@@ -75,42 +89,6 @@ final class AsyncAcknowledgments {
     return StackWalker.getInstance()
         .walk(
             frames -> frames.anyMatch(frame -> frame.getMethodName().equals("handleAsyncFailure")));
-  }
-
-  /** Without retry topics, Spring Kafka 3.3 and 4.0 pass a failed future to no error handler. */
-  static void redeliverFailedFutures(MessageListenerContainer container) {
-    if (container.getContainerProperties().getMessageListener()
-            instanceof MessagingMessageListenerAdapter<?, ?> listener
-        && listener.isAsyncReplies()) {
-      listener.setCallbackForAsyncFailure(
-          (record, failure) -> {
-            LOGGER.error(failure, () -> "The future for " + KafkaUtils.format(record) + " failed");
-            if (ClusterFailures.isClusterFailure(failure)) {
-              scheduleRedelivery(record, container);
-            }
-          });
-    }
-  }
-
-  /** Any thread may call it. The container's thread seeks before its next poll. */
-  private static void scheduleRedelivery(
-      ConsumerRecord<?, ?> record, MessageListenerContainer container) {
-    for (MessageListenerContainer child : listChildren(container)) {
-      Collection<TopicPartition> partitions = child.getAssignedPartitions();
-      if (partitions != null
-          && partitions.contains(getPartition(record))
-          && readField(child, "listenerConsumer") instanceof ConsumerSeekCallback callback) {
-        callback.seek(
-            record.topic(),
-            record.partition(),
-            position -> {
-              if (position > record.offset()) {
-                ClusterFailures.awaitBackoff(container);
-              }
-              return Math.min(position, record.offset());
-            });
-      }
-    }
   }
 
   private static List<? extends MessageListenerContainer> listChildren(

@@ -53,6 +53,7 @@ final class ClusterFailures {
     List<ConsumerRecord<?, ?>> recordList = new ArrayList<>();
     records.forEach(recordList::add);
     SeekUtils.doSeeksToBegin(recordList, consumer, LOGGER);
+    recordList.forEach(AsyncAcknowledgments::markSuperseded);
   }
 
   static void awaitBackoff(@Nullable MessageListenerContainer container) {

@@ -20,10 +20,6 @@ final class ListenerCall {
   boolean hasBegunTransaction;
   boolean hasCommittedTransaction;
   boolean hasClusterFailure;
-  int uncommittedSendCount;
-
-  /** The commits after which the call had no uncommitted send. */
-  int completeCommitCount;
 
   /** Refers to the transaction of the thread's latest send. */
   BooleanSupplier hasUnconfirmedWrite = () -> false;
@@ -37,14 +33,6 @@ final class ListenerCall {
 
   static ListenerCall getCurrentCall() {
     return CURRENT.get();
-  }
-
-  void recordCommit(int sendCount) {
-    hasCommittedTransaction = true;
-    uncommittedSendCount -= sendCount;
-    if (uncommittedSendCount == 0) {
-      completeCommitCount++;
-    }
   }
 
   /**

@@ -5,7 +5,6 @@ import io.verdict.client.kafka.VerdictKafkaProducer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -24,7 +23,6 @@ import org.springframework.kafka.support.KafkaUtils;
 final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   private static final int QUORUM_TIMEOUT_MILLIS = 1_000;
 
-  private final AtomicInteger sendCount = new AtomicInteger();
   private volatile boolean hasConsumerOffsets;
 
   SpringProducer(
@@ -45,26 +43,13 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
   public void beginTransaction() {
     super.beginTransaction();
     hasConsumerOffsets = false;
-    sendCount.set(0);
     ListenerCall.getCurrentCall().hasBegunTransaction = true;
   }
 
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    ListenerCall call = ListenerCall.getCurrentCall();
-    call.hasUnconfirmedWrite = trackUnconfirmedWrite();
-    call.uncommittedSendCount++;
-    sendCount.incrementAndGet();
-    return super.send(
-        record,
-        (metadata, failure) -> {
-          if (failure != null) {
-            AbortedOutput.registerFailure(failure, sendCount.get());
-          }
-          if (callback != null) {
-            callback.onCompletion(metadata, failure);
-          }
-        });
+    ListenerCall.getCurrentCall().hasUnconfirmedWrite = trackUnconfirmedWrite();
+    return super.send(record, callback);
   }
 
   @Override
@@ -80,13 +65,12 @@ final class SpringProducer<K, V> extends VerdictKafkaProducer<K, V> {
     ListenerCall.getCurrentCall().hasUnconfirmedWrite = () -> false;
     try {
       super.commitTransaction();
-      ListenerCall.getCurrentCall().recordCommit(sendCount.get());
+      ListenerCall.getCurrentCall().hasCommittedTransaction = true;
     } catch (CommitInDoubtException inDoubt) {
       throw new TransactionInDoubtException(inDoubt);
-    } catch (KafkaException failure) {
-      AbortedOutput.registerFailure(failure, sendCount.get());
-      if (!hasConsumerOffsets || !(failure instanceof ProducerFencedException fenced)) {
-        throw failure;
+    } catch (ProducerFencedException fenced) {
+      if (!hasConsumerOffsets) {
+        throw fenced;
       }
       // After this exception alone, a container would skip the rest of its poll.
       KafkaException abort = new TransactionAbortableException(fenced.getMessage());

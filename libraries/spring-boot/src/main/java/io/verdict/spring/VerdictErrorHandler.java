@@ -45,7 +45,6 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       container.setCommonErrorHandler(new VerdictErrorHandler(handler, isTransactional(container)));
       if (!isTransactional(container)) {
         ListenerCall.trackBatches(container);
-        AsyncAcknowledgments.redeliverFailedFutures(container);
       } else if (!handler.seeksAfterHandling()) {
         ListenerCall.trackRecordFailures(container);
       }
@@ -59,6 +58,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
     if (isClusterFailure(failure)) {
+      if (AsyncAcknowledgments.isSuperseded(record)
+          && AsyncAcknowledgments.isHandlingFailedFuture()) {
+        return true;
+      }
       ClusterFailures.awaitBackoff(container);
       return false;
     }
@@ -123,10 +126,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       } catch (RetryAbandonment abandonment) {
         handleBatch(abandonment.failure, records, consumer, container, invokeListener);
       }
-    } else if (isTransactional(container)
-        || AbortedOutput.mayIncludeEarlierRecords(failure, records)) {
+    } else if (isTransactional(container) || isFirstTransactionAborted()) {
       throw redeliverRecords(failure, records, consumer, container);
     } else {
+      AsyncAcknowledgments.discardRecords(records, consumer, container);
       batchProcessor.redeliverFromFailedRecord(failure, records, consumer, container);
     }
   }
@@ -215,13 +218,19 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     if (!AsyncAcknowledgments.isHandlingFailedFuture()) {
       AsyncAcknowledgments.discardRecords(records, consumer, container);
       ClusterFailures.redeliverRecords(records, consumer, container);
-    } else if (!AsyncAcknowledgments.isRedeliveryPending(records.iterator().next(), consumer)) {
+    } else if (!AsyncAcknowledgments.isRedelivered(records.iterator().next(), consumer)) {
       ClusterFailures.redeliverRecords(records, consumer, container);
     }
     return new KafkaException(
         "The cluster refused or aborted a transaction, so its input is redelivered",
         KafkaException.Level.WARN,
         failure);
+  }
+
+  /** If so, the rollback has also undone the records before one that the listener names. */
+  private static boolean isFirstTransactionAborted() {
+    ListenerCall call = ListenerCall.getCurrentCall();
+    return call.hasBegunTransaction && !call.hasCommittedTransaction;
   }
 
   private static Runnable guardListener(Runnable invokeListener) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.verdict.client.MockVerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,9 +44,13 @@ import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
+import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.kafka.listener.MessageListener;
+import org.springframework.kafka.listener.adapter.KafkaBackoffAwareMessageListenerAdapter;
 import org.springframework.kafka.mock.MockConsumerFactory;
 import org.springframework.kafka.mock.MockProducerFactory;
+import org.springframework.kafka.support.Acknowledgment;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.transaction.TransactionStatus;
@@ -105,6 +111,26 @@ class ListenerErrorHandlerTest {
   }
 
   @EnableKafka
+  public static class AcknowledgingBatchListener {
+    final Consumer<Long> processor;
+
+    AcknowledgingBatchListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        batch = "true",
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public void processRecords(ConsumerRecords<?, ?> records, Acknowledgment acknowledgment) {
+      records.forEach(record -> processor.accept(record.offset()));
+      acknowledgment.acknowledge();
+    }
+  }
+
+  @EnableKafka
   public static class FutureListener {
     final Consumer<Long> processor;
 
@@ -159,6 +185,114 @@ class ListenerErrorHandlerTest {
     }
   }
 
+  /** The first failed attempt's future completes only during the successful redelivery. */
+  @EnableKafka
+  public static class LateFutureListener extends FailedFutureListener {
+    private final CompletableFuture<Void> lateFuture = new CompletableFuture<>();
+    private final List<RuntimeException> failures = new ArrayList<>();
+
+    LateFutureListener(Consumer<Long> processor) {
+      super(processor);
+    }
+
+    @Override
+    CompletableFuture<Void> runTask(Runnable task) {
+      try {
+        task.run();
+      } catch (RuntimeException failure) {
+        failures.add(failure);
+        return failures.size() == 1 ? lateFuture : new CompletableFuture<>();
+      }
+      failures.forEach(lateFuture::completeExceptionally);
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ignoresAFutureThatFailsAfterItsRecordsRedelivery(boolean seeksAfterError)
+      throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> isFailing);
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    runListener(LateFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  /** Only with this adapter does Spring Kafka 3.3 pass failed futures to the error handler. */
+  @SuppressWarnings("unchecked")
+  private static void addRetryTopicAdapter(ConcurrentMessageListenerContainer<?, ?> container) {
+    container.setupMessageListener(
+        new KafkaBackoffAwareMessageListenerAdapter<>(
+            (MessageListener<Object, Object>)
+                container.getContainerProperties().getMessageListener(),
+            backoffContext -> {},
+            "orders",
+            Clock.systemUTC()));
+  }
+
+  @Test
+  void redeliversAFailedFutureWhoseContainerTransactionCommitted() throws InterruptedException {
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsOnlyOnce(1L);
+  }
+
+  @Test
+  @ExpectedToFail("spring-failed-future-commits-offset: Spring Kafka 3.3 only logs the failure")
+  void redeliversAFailedFutureWithoutRetryTopics() throws InterruptedException {
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactlyInAnyOrder(0L, 1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail("spring-failed-future-commits-offset: Spring Kafka 3.3 only logs the failure")
+  void redeliversAFailedFutureWithARecordFilter() throws InterruptedException {
+    factory.setRecordFilterStrategy(record -> false);
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactlyInAnyOrder(0L, 1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail("spring-redelivery-repeats-commits-without-limit: a seek repeats later records")
+  void repeatsNoRecordWhoseFutureSucceeded() throws InterruptedException {
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    runListener(FailedFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactlyInAnyOrder(0L, 1L, 2L);
+  }
+
+  @Test
+  void redeliversFromANamedRecordWithAsyncAcks() throws InterruptedException {
+    factory.getContainerProperties().setAckMode(AckMode.MANUAL);
+    factory.getContainerProperties().setAsyncAcks(true);
+    var record = new ConsumerRecord<>("orders", 0, 1, "key", "value");
+    runListener(
+        AcknowledgingBatchListener.class,
+        new BatchListenerFailedException("Failed", abort, record),
+        () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void recoversABatchInTheContainersTransaction() throws InterruptedException {
+    assertBatchIsRecoveredOnce();
+  }
+
+  @Test
+  @ExpectedToFail("spring-rollback-only-batch-never-recovers: the recovery is rolled back")
+  void recoversABatchAlthoughTheContainersTransactionIsRollbackOnly() throws InterruptedException {
+    onFailure = this::markRollbackOnly;
+    assertBatchIsRecoveredOnce();
+  }
+
+  private void assertBatchIsRecoveredOnce() throws InterruptedException {
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    runListener(BatchListener.class, new IllegalStateException(), () -> {});
+    assertThat(recoveredOffsets).containsExactly(0L, 1L, 2L);
+    assertThat(processedOffsets).doesNotContain(1L);
+    assertThat(committedOffsets).containsExactly(3L);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void commitsNoOffsetOfARolledBackFuture(boolean seeksAfterError) throws InterruptedException {
@@ -178,6 +312,7 @@ class ListenerErrorHandlerTest {
 
   @Test
   void redeliversFromTheFirstOfSeveralFailedFutures() throws InterruptedException {
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
     AtomicInteger callCount = new AtomicInteger();
     onRecord =
         () -> {
@@ -364,18 +499,18 @@ class ListenerErrorHandlerTest {
     assertThat(processedOffsets).hasSize(hasCommitted ? 3 : 15).endsWith(0L, 1L, 2L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"2, 15", "1, 3"})
-  void redeliversABatchWhoseTransactionAbortedOnAnotherThread(int sendCount, int expectedCount)
-      throws InterruptedException {
-    onFailure =
+  @Test
+  @ExpectedToFail("spring-unrelated-commit-skips-aborted-records: the call's thread began nothing")
+  void redeliversABatchWhoseTransactionAbortedOnAnotherThread() throws InterruptedException {
+    onRecord =
         () ->
-            CompletableFuture.runAsync(() -> AbortedOutput.registerFailure(abort, sendCount))
+            CompletableFuture.runAsync(
+                    () -> ListenerCall.getCurrentCall().hasBegunTransaction = true)
                 .join();
     var record = new ConsumerRecord<>("orders", 0, 1, "key", "value");
     runListener(
         BatchListener.class, new BatchListenerFailedException("Failed", abort, record), () -> {});
-    assertThat(processedOffsets).hasSize(expectedCount);
+    assertThat(processedOffsets).hasSize(15);
   }
 
   @Test
