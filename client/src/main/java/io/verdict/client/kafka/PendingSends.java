@@ -27,6 +27,7 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -232,6 +233,9 @@ final class PendingSends {
     Send send = new Send(recordCount++, record, callback, new CompletableFuture<>());
     payloadBytes += record.key() == null ? 0 : record.key().length;
     payloadBytes += record.value() == null ? 0 : record.value().length;
+    for (Header header : record.headers()) {
+      payloadBytes += header.key().length() + (header.value() == null ? 0 : header.value().length);
+    }
     sends.add(send);
     lastSend = send;
     if (flushTimer == null) {

@@ -211,7 +211,8 @@ class VerdictKafkaProducerTest {
     nativeProducer = replaceFlush(written);
     try (var producer = beginTransaction(60_000)) {
       ProducerRecord<String, String> largeRecord =
-          new ProducerRecord<>("orders", "x".repeat(600_000));
+          new ProducerRecord<>("orders", "x".repeat(300_000));
+      largeRecord.headers().add("trace", new byte[300_000]);
       producer.send(largeRecord);
       Future<RecordMetadata> send = producer.send(largeRecord);
       CompletableFuture<Void> commit = CompletableFuture.runAsync(producer::commitTransaction);
