@@ -56,6 +56,29 @@ class RestoredMetadataTest {
     assertSecondRestoreRaisesEpochsAndGroupIds();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "restore-after-recover-lowers-leader-epochs: a recovery ends ahead of the clock",
+      withExceptions = AssertionError.class)
+  void secondRestoreRaisesEpochsAfterARecovery() throws IOException {
+    OutcomeClients clients = new OutcomeClients(scenario);
+    ClusterCopy backup = ClusterCopy.createBackup(scenario, clients.getNow());
+    backup.replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+    scenario.cluster.controllers.subList(1, 3).forEach(SimulatedNode::eraseDisk);
+    scenario.simulation.monitor.resetHistory();
+    scenario.cluster.startNodes();
+    scenario.runFor(Duration.ofSeconds(20));
+    new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
+    scenario.runFor(Duration.ofSeconds(10));
+    int lostEpoch = getLeaderEpoch();
+
+    backup.replaceDisks(scenario.cluster.nodes);
+    restartNodes();
+
+    assertThat(getLeaderEpoch()).isGreaterThan(lostEpoch);
+  }
+
   private void assertSecondRestoreRaisesEpochsAndGroupIds() throws IOException {
     OutcomeClients clients = new OutcomeClients(scenario);
     ClusterCopy olderBackup = ClusterCopy.createBackup(scenario, clients.getNow());
