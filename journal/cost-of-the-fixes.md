@@ -1,10 +1,10 @@
 # What the fixes of 0.3.0 cost
 
-Against release 0.2.0 (d2e96af), a checkout takes 2 to 8% more server CPU, and its p50 is up to 2 ms higher. A stock producer's transaction takes 14 to 15% more server CPU,
-and 5% fewer commit per second. These compare medians of three runs. Nothing was profiled, so no cost is attributed to a particular fix.
+Against release 0.2.0 (d2e96af), a checkout took 2 to 16% more server CPU in four comparisons. A stock producer's transaction took 14 to 19% more server CPU,
+and 1 to 5% fewer committed per second. These compare medians of three runs. Nothing was profiled, so no cost is attributed to a particular fix.
 
 Each comparison ran on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC), 128 GiB and JDK 17, whose host has other tenants. All nodes and the load shared it.
-The two commits alternated, d2e96af first, with a new cluster for each run. Every run is listed, and each passed its history check. Latencies are the checkout's, in milliseconds.
+The two commits alternated, d2e96af first, with a new cluster for each run. Every run is listed, and each passed its history check unless stated. Latencies are the checkout's, in milliseconds.
 "vCPU wait" is the total time that the vCPUs waited for the host; for the compact setup it covers a checkout run and the stock run that followed it.
 
 ## The checkout at 40,000/s
@@ -32,6 +32,15 @@ A later comparison ran it at 66fc935, where the median CPU time rose by 8%. No c
 | 2 | 17.3 / 78 | 379 µs | 10.9 s | 19.9 / 131 | 395 µs | 7.6 s |
 | 3 | 19.9 / 176 | 365 µs | 4.7 s | 21 / 89 | 377 µs | 41.7 s |
 
+The last comparison ran it at 56d8ef2, where the median CPU time rose by 16%. The runs of d2e96af waited longer for the host, which makes batches larger, so that may overstate the cost.
+No call failed, was refused or returned `UNKNOWN`.
+
+| Run | d2e96af: p50 / p99 | Server CPU each | vCPU wait | 56d8ef2: p50 / p99 | Server CPU each | vCPU wait |
+|---|---|---|---|---|---|---|
+| 1 | 55 / 843 | 335 µs | 82.6 s | 29 / 281 | 373 µs | 41.4 s |
+| 2 | 29 / 73 | 336 µs | 82.1 s | 21 / 103 | 393 µs | 3.5 s |
+| 3 | 16.9 / 118 | 373 µs | 34.5 s | 20 / 105 | 391 µs | 4.3 s |
+
 An earlier comparison ran the same command with only the fixes up to 841bfc5. Its median p99 fell from 112 to 102.
 
 | Run | d2e96af: p50 / p99 | Server CPU each | 841bfc5: p50 / p99 | Server CPU each |
@@ -56,13 +65,19 @@ scripts/summarize-benchmark compact workloads/checkout-serial --driver kafka_pro
 | 3 | 845f518 | 5,115 | 116 | 139 | 161 | 192 | 1,880 µs | 3,785 |
 
 No call failed, was refused or returned `UNKNOWN`. In rate, p50, p99, CPU time and the cold start, every run of 845f518 is worse than every run of d2e96af.
-The slowest run also had the longest vCPU wait. The later comparison agrees:
+The slowest run also had the longest vCPU wait. Two later comparisons agree on the CPU time:
 
 | Run | d2e96af: commits/s | p50 / p99 | Server CPU each | 66fc935: commits/s | p50 / p99 | Server CPU each |
 |---|---|---|---|---|---|---|
 | 1 | 5,182 | 114 / 148 | 1,610 µs | 5,060 | 117 / 153 | 1,869 µs |
 | 2 | 5,293 | 112 / 130 | 1,641 µs | 4,989 | 119 / 154 | 1,899 µs |
 | 3 | 5,321 | 112 / 132 | 1,668 µs | 5,014 | 118 / 149 | 1,895 µs |
+
+| Run | d2e96af: commits/s | p50 / p99 | Server CPU each | 56d8ef2: commits/s | p50 / p99 | Server CPU each |
+|---|---|---|---|---|---|---|
+| 1 | 5,114 | 116 / 153 | 1,634 µs | 4,745 | 125 / 159 | 1,813 µs |
+| 2 | 5,107 | 116 / 149 | 1,618 µs | 5,045 | 118 / 143 | 1,927 µs |
+| 3 | 5,036 | 118 / 140 | 1,575 µs | 5,061 | 117 / 143 | 1,927 µs |
 
 ## Elections with too little CPU
 
@@ -84,6 +99,19 @@ Its first run had a second with a p99 of 8,356 during the warm-up.
 
 One overloaded run of three, against none of three, is consistent with [the fix](bug-election-collapse.md) but does not prove it. The permanent collapse did not occur on either commit.
 All six runs miss the workload's target, a p99 of 750.
+
+The same workload ran on all 32 vCPUs at 48e5845, while the host withheld 16 to 42% of their time. Only one of these six runs passed its history check.
+
+| Run | Commit | Commits/s | Failed / `UNKNOWN` / refused | Violations | vCPU wait |
+|---|---|---|---|---|---|
+| 1 | d2e96af | 5,399 | 1,437,851 / 86,914 / 15,716,634 | 1,825 late answers, 210,831 late resolutions, 985 stalled readers | 4,280 s |
+| 1 | 48e5845 | 40,025 | 0 / 3,699 / 3,985,410 | 19 late answers | 2,185 s |
+| 2 | d2e96af | 5,915 | 1,459,067 / 229,243 / 19,462,697 | 403 late answers, 120,200 late resolutions | 1,522 s |
+| 2 | 48e5845 | 23,722 | 674,085 / 47,937 / 17,906,280 | 3,988 late answers | 3,245 s |
+| 3 | d2e96af | 8,376 | 1,195,247 / 119,315 / 18,723,464 | 19,414 late resolutions | 1,256 s |
+| 3 | 48e5845 | 31,629 | 319,134 / 306 / 18,241,635 | none | 1,875 s |
+
+No run lost a record or gave a wrong outcome. [Late answers](bug-late-answers-without-cpu.md) remain a known issue; the two that were printed for 48e5845 took 10.3 and 10.5 s.
 
 ## Killed and paused nodes at 40,000/s
 

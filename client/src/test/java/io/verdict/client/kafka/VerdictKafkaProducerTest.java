@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class VerdictKafkaProducerTest {
@@ -216,9 +218,7 @@ class VerdictKafkaProducerTest {
       producer.send(largeRecord);
       Future<RecordMetadata> send = producer.send(largeRecord);
       CompletableFuture<Void> commit = CompletableFuture.runAsync(producer::commitTransaction);
-      while (!commit.isDone() && written.getNumberOfDependents() == 0) {
-        Thread.sleep(1);
-      }
+      waitUntilBlocked(commit, written, 1);
       assertThat(cluster.getCommittedRecords().size()).isZero();
       if (closesMeanwhile) {
         producer.close();
@@ -227,6 +227,35 @@ class VerdictKafkaProducerTest {
       written.complete(null);
       commit.get();
       assertThat(send.get().hasOffset()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "kafka-adapter-close-shortens-slow-commit",
+      withExceptions = AssertionError.class)
+  void closeWaitsForTheWritesOfALargeCommit() throws Exception {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    nativeProducer = replaceFlush(written);
+    Executor newThread = task -> new Thread(task).start();
+    var producer = beginTransaction(60_000);
+    producer.send(new ProducerRecord<>("orders", "x".repeat(600_000)));
+    producer.send(new ProducerRecord<>("orders", "x".repeat(600_000)));
+    try {
+      waitUntilBlocked(
+          CompletableFuture.runAsync(producer::commitTransaction, newThread), written, 1);
+      waitUntilBlocked(CompletableFuture.runAsync(producer::close, newThread), written, 2);
+
+      assertThat(cluster.getCommittedRecords().size()).isZero();
+    } finally {
+      written.complete(null);
+    }
+  }
+
+  private static void waitUntilBlocked(
+      Future<?> call, CompletableFuture<?> blocker, int waiterCount) throws InterruptedException {
+    while (!call.isDone() && blocker.getNumberOfDependents() < waiterCount) {
+      Thread.sleep(1);
     }
   }
 
