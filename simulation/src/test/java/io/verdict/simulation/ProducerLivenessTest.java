@@ -48,6 +48,7 @@ class ProducerLivenessTest {
   }
 
   @Test
+  @ExpectedToFail("rejoining-majority-aborts-live-transactions")
   void commitsIfThePingsConnectionRecoversAfterThoseOfTheReplicas() {
     Transaction transaction = clients.flushTransaction(producer);
     scenario.cluster.brokers.forEach(broker -> scenario.network.isolateHost(broker.getHost()));

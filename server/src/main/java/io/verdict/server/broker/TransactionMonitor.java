@@ -266,10 +266,9 @@ final class TransactionMonitor {
       return AbortReason.TIMED_OUT;
     }
     // An isolated leader may have a successor that the producer reaches. The shard would still obey
-    // its request once the network recovers. The pings' connections can stay stalled for longer
-    // than the replicas' own.
+    // its request once the network recovers.
     if (watch.leader.isCutOff()) {
-      watch.isolationEndNanos = loop.getActiveNanos() + 3 * getTiming().getProducerSilenceNanos();
+      watch.isolationEndNanos = loop.getActiveNanos() + getTiming().getProducerSilenceNanos();
     }
     if (loop.getActiveNanos() < watch.isolationEndNanos) {
       return null;
