@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -72,6 +73,9 @@ class ListenerErrorHandlerTest {
   private boolean isFirstFailureOwn;
   private Runnable onRecord = () -> {};
   private Runnable onFailure = () -> {};
+
+  /** Gets the latch that ends {@link #runListener}. */
+  private Consumer<CountDownLatch> onPausedPoll = lastRecord -> {};
 
   @EnableKafka
   public static class RecordListener {
@@ -215,6 +219,121 @@ class ListenerErrorHandlerTest {
     enableTransactions(seeksAfterError, () -> isFailing);
     factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
     runListener(LateFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  /** A record of partition 1 fails the futures of partition 0's aborted attempts. */
+  @EnableKafka
+  public static class TwoPartitionFutureListener {
+    private final Consumer<Long> processor;
+    private final List<Runnable> lateFailures = new ArrayList<>();
+
+    TwoPartitionFutureListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0-1", initialOffset = "0")))
+    public CompletableFuture<Void> processRecord(ConsumerRecord<?, ?> record) {
+      CompletableFuture<Void> future = new CompletableFuture<>();
+      try {
+        if (record.partition() == 0) {
+          processor.accept(record.offset());
+        } else {
+          lateFailures.forEach(Runnable::run);
+        }
+        future.complete(null);
+      } catch (RuntimeException failure) {
+        lateFailures.add(() -> future.completeExceptionally(failure));
+      }
+      return future;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("spring-stale-acknowledgment-commits-aborted-offset")
+  void commitsNoOffsetForTheLateFutureOfAnAbortedAttempt() throws InterruptedException {
+    AtomicInteger partition = new AtomicInteger();
+    factory.setRecordInterceptor(
+        (record, consumer) -> {
+          partition.set(record.partition());
+          return record;
+        });
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing && partition.get() == 0);
+    runListener(TwoPartitionFutureListener.class, abort, () -> {});
+    assertThat(prematureCommitCount).hasValue(0);
+  }
+
+  /** The futures of its first two calls stay incomplete. */
+  @EnableKafka
+  public static class PendingFutureListener extends FailedFutureListener {
+    static final List<CompletableFuture<Void>> FUTURES = new CopyOnWriteArrayList<>();
+
+    PendingFutureListener(Consumer<Long> processor) {
+      super(processor);
+      FUTURES.clear();
+    }
+
+    @Override
+    CompletableFuture<Void> runTask(Runnable task) {
+      CompletableFuture<Void> future = new CompletableFuture<>();
+      FUTURES.add(future);
+      if (!super.runTask(task).isCompletedExceptionally() && FUTURES.size() > 2) {
+        future.complete(null);
+      }
+      return future;
+    }
+  }
+
+  @Test
+  void continuesIfAnAbortedAttemptsFutureCompletesLast() throws InterruptedException {
+    assertContinuesAfterCompletions(List.of(0, 1));
+  }
+
+  @Test
+  @ExpectedToFail("spring-stale-acknowledgment-stalls-container")
+  void continuesIfAnAbortedAttemptsFutureCompletesFirst() throws InterruptedException {
+    assertContinuesAfterCompletions(List.of(1, 0));
+  }
+
+  private void assertContinuesAfterCompletions(List<Integer> futureIndexes)
+      throws InterruptedException {
+    AtomicInteger pausedPollCount = new AtomicInteger();
+    onPausedPoll =
+        lastRecord -> {
+          futureIndexes.forEach(index -> PendingFutureListener.FUTURES.get(index).complete(null));
+          if (pausedPollCount.incrementAndGet() == 100) {
+            lastRecord.countDown();
+          }
+        };
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    runListener(PendingFutureListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  @EnableKafka
+  public static class LateOwnFailureListener extends LateFutureListener {
+    LateOwnFailureListener(Consumer<Long> processor) {
+      super(processor);
+    }
+
+    @Override
+    CompletableFuture<Void> runTask(Runnable task) {
+      return super.runTask(task)
+          .exceptionallyCompose(
+              failure -> CompletableFuture.failedFuture(new IllegalStateException("Injected")));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("spring-superseded-future-own-failure-duplicates-records")
+  void ignoresAFuturesOwnFailureAfterItsRecordsRedelivery() throws InterruptedException {
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    runListener(LateOwnFailureListener.class, abort, () -> {});
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
   }
 
@@ -429,6 +548,7 @@ class ListenerErrorHandlerTest {
                               offsets
                                   .values()
                                   .forEach(offset -> committedOffsets.add(offset.offset())));
+                      offsetsByGroup.forEach(ListenerErrorHandlerTest.this::countPrematureCommit);
                       super.commitTransaction();
                     }
                   };
@@ -619,6 +739,14 @@ class ListenerErrorHandlerTest {
     }
   }
 
+  private void countPrematureCommit(
+      Map<org.apache.kafka.common.TopicPartition, OffsetAndMetadata> offsets) {
+    var commit = offsets.get(new org.apache.kafka.common.TopicPartition("orders", 0));
+    if (!processedOffsets.contains(1L) && commit != null && commit.offset() > 1) {
+      prematureCommitCount.incrementAndGet();
+    }
+  }
+
   /** A {@link MockConsumer} discards what it has returned, so each poll adds the records again. */
   private MockConsumer<Object, Object> createConsumer(CountDownLatch lastRecord) {
     return new MockConsumer<>("earliest") {
@@ -626,10 +754,7 @@ class ListenerErrorHandlerTest {
       public void commitSync(
           Map<org.apache.kafka.common.TopicPartition, OffsetAndMetadata> offsets,
           Duration timeout) {
-        if (!processedOffsets.contains(1L)
-            && offsets.values().stream().anyMatch(commit -> commit.offset() > 1)) {
-          prematureCommitCount.incrementAndGet();
-        }
+        countPrematureCommit(offsets);
         super.commitSync(offsets, timeout);
       }
 
@@ -638,11 +763,23 @@ class ListenerErrorHandlerTest {
         for (int offset = 0; offset < 3 && paused().isEmpty(); offset++) {
           addRecord(new ConsumerRecord<>("orders", 0, offset, "key", "value"));
         }
+        var secondPartition = new org.apache.kafka.common.TopicPartition("orders", 1);
+        if (!paused().isEmpty()) {
+          onPausedPoll.accept(lastRecord);
+        } else if (isFailing && assignment().contains(secondPartition)) {
+          addRecord(new ConsumerRecord<>("orders", 1, position(secondPartition), "key", "value"));
+        }
         ConsumerRecords<Object, Object> records = super.poll(timeout);
         if (records.isEmpty() && paused().isEmpty()) {
           lastRecord.countDown();
         }
-        return records;
+        Map<org.apache.kafka.common.TopicPartition, List<ConsumerRecord<Object, Object>>>
+            orderedRecords =
+                new TreeMap<>((first, second) -> second.partition() - first.partition());
+        records
+            .partitions()
+            .forEach(partition -> orderedRecords.put(partition, records.records(partition)));
+        return new ConsumerRecords<>(orderedRecords, records.nextOffsets());
       }
     };
   }
