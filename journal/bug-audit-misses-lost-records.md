@@ -3,6 +3,29 @@
 - **Found by:** the audit's developer.
 - **Shows:** two brokers store an order and lose their disks, and `verdict recover` continues from the third. The key is committed and the topic is empty, but `verdict audit` exits with 0.
 - **Cause:** the audit looks up each partition's writes and markers in the state log. A decision does not list its partitions, so the reverse lookup is impossible.
-- **No fix was built.** Reporting each commit without any marker would be wrong: a commit can have no records, and retention deletes markers. It would also miss the loss of one partition among several.
-  A fix needs the partitions and offsets of each commit in the state log, which is a new format, and could not cover earlier commits.
 - **Test:** `OperationsIT.auditReportsACommitWhoseRecordsARecoveryLost`, expected to fail.
+
+## Why no audit of the present formats can find it
+
+Take two histories with that recovery. In one, the transaction wrote a record to the partition. In the other, it committed its key without records, so nothing is lost.
+
+| Store | Content in both histories |
+|---|---|
+| The state log, and the key store that is derived from it | `Commit(transactionId, idempotencyKey)`, without partitions or a record count |
+| The surviving replica | nothing of the transaction, because its broker was down |
+| The other replicas | nothing, because their disks are lost |
+| The metadata log | nothing, because it is not on the commit path |
+
+The audit must report a disagreement in the first history and none in the second, from equal input. `AuditEvidenceTest` runs both, and asserts that the shard's records and the
+partition's writes and markers are equal. The argument also holds if both transactions write to a second partition that loses nothing.
+
+A fix needs each commit's partitions in the state log and its store, and an offset for each, to tell a loss from retention. That is a new log record, which could not cover earlier commits.
+
+## Rejected approximations
+
+| Approach | Defect |
+|---|---|
+| Report each commit without any marker | It reports commits without records, and all whose markers retention has deleted. It misses the loss of one partition among several. |
+| Find gaps in a producer's write sequences | A survivor lacks a suffix of the log, so a gap needs a later write of the same epoch. Abandoned writes leave gaps too. |
+| Use the partitions in `RegisterTransaction` | Only stock transactions have it, it precedes a write that may never happen, and it has no offset. |
+| Exit with 4 for each partition that a recovery continued | This avoids the 0, but names no transaction and only repeats the list of `verdict recover`. It also follows a recovery that lost nothing, and lasts as long as the log entry, which can be forever. No message reports that entry, and the offset gap that clients see also follows a complete restore. |

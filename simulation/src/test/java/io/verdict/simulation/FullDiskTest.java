@@ -7,6 +7,7 @@ import io.verdict.client.Committed;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.AdminOperation;
+import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -14,6 +15,7 @@ import io.verdict.testkit.history.Event.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
@@ -26,6 +28,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks whose free space is below the reserve, on whole clusters. All times are simulated. */
 class FullDiskTest {
@@ -255,6 +258,36 @@ class FullDiskTest {
   }
 
   @Test
+  @ExpectedToFail("full-replica-blocks-drain-with-two-replicas")
+  void drainWithTwoReplicasEndsWhileTheOtherReplicasDiskIsFull() {
+    Scenario larger = startDrainBesideAFullReplica();
+
+    assertThat(listReplicaIds(larger)).doesNotContain(larger.cluster.brokers.get(0).getNodeId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void drainWithTwoReplicasAcceptsWritesAndEndsOnceTheFullBrokerHasSpaceOrIsDrained(
+      boolean addsSpace) {
+    Scenario larger = startDrainBesideAFullReplica();
+    OutcomeClients clients = new OutcomeClients(larger);
+    clients.commitNewKey(clients.openProducer(null), "order");
+
+    SimulatedNode fullBroker = larger.cluster.brokers.get(1);
+    if (addsSpace) {
+      fullBroker.disk.clearFaults();
+    } else {
+      larger.performOperation(
+          new AdminOperation.DrainBroker(fullBroker.getNodeId(), /* draining= */ true));
+    }
+    larger.runFor(Duration.ofMinutes(1));
+
+    assertThat(listReplicaIds(larger))
+        .hasSize(2)
+        .doesNotContain(larger.cluster.brokers.get(0).getNodeId());
+  }
+
+  @Test
   void rebalanceAvoidsAFullBroker() {
     Scenario larger = Scenario.startCluster(3, 6, 3);
     SimulatedNode emptied = larger.cluster.brokers.get(0);
@@ -270,6 +303,29 @@ class FullDiskTest {
     larger.runFor(Duration.ofMinutes(1));
 
     assertThat(larger.cluster.getMetadata().isRebalancing()).isFalse();
+  }
+
+  /** Drains broker 0 for a minute. It shares the partition of "outcomes" with the full broker 1. */
+  private static Scenario startDrainBesideAFullReplica() {
+    Scenario larger = Scenario.startCluster(3, 5, 1);
+    SimulatedNode drainedBroker = larger.cluster.brokers.get(0);
+    SimulatedNode fullBroker = larger.cluster.brokers.get(1);
+    larger.performOperation(new AdminOperation.CreateTopic("outcomes", 1, 2, Map.of()));
+    larger.performOperation(
+        new AdminOperation.ReassignPartition(
+            "outcomes", 0, new int[] {drainedBroker.getNodeId(), fullBroker.getNodeId()}));
+    larger.runFor(Duration.ofSeconds(30));
+    fillDisks(List.of(fullBroker));
+    larger.runFor(Duration.ofSeconds(5));
+    larger.performOperation(
+        new AdminOperation.DrainBroker(drainedBroker.getNodeId(), /* draining= */ true));
+    larger.runFor(Duration.ofMinutes(1));
+    return larger;
+  }
+
+  private static int[] listReplicaIds(Scenario scenario) {
+    ClusterMetadata metadata = scenario.cluster.getMetadata();
+    return metadata.getPartition(metadata.getTopic("outcomes").groupIds()[0]).replicaNodeIds();
   }
 
   private static Errors sendBatch(BlockingKafkaClient client, InitProducerIdResponseData epoch) {

@@ -68,6 +68,10 @@ final class OutcomeClients {
     process.pauseFor(duration);
   }
 
+  void setMessageCost(Duration cost) {
+    process.setMessageCost(cost);
+  }
+
   Instant getNow() {
     return Instant.ofEpochMilli(loop.getWallClockMillis());
   }

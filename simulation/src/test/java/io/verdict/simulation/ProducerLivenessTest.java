@@ -4,13 +4,17 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
+import io.verdict.client.Outcome;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.message.MessageCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -22,6 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running native producer commits although a leader does not hear from it for a while. */
 class ProducerLivenessTest {
+  private static final int BURST_SIZE = 500;
   private static final String LARGE_VALUE = "x".repeat(1_000_000);
 
   private final Scenario scenario = Scenario.startCluster(3, 3, 1);
@@ -88,6 +93,40 @@ class ProducerLivenessTest {
     clients.waitFor(producer.flushTransactionAsync(transaction));
 
     assertCommits(transaction);
+  }
+
+  @Test
+  void commitsABurstWhoseResponsesOccupyTheProducersEventLoopForOneSecond() {
+    assertThat(commitBurst(ofSeconds(1))).hasOnlyElementsOfType(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail("saturated-event-loop-aborts-live-transactions")
+  void commitsABurstWhoseResponsesOccupyTheProducersEventLoopForThreeSeconds() {
+    assertThat(
+            commitBurst(ofSeconds(3)).stream()
+                .filter(Aborted.class::isInstance)
+                .map(outcome -> ((Aborted) outcome).reason().name())
+                .distinct())
+        .doesNotContain("PRODUCER_LOST");
+  }
+
+  /**
+   * Flushes and commits {@link #BURST_SIZE} transactions at once. The producer's event loop needs
+   * {@code processingTime} for the responses to their writes.
+   */
+  private List<Outcome> commitBurst(Duration processingTime) {
+    clients.setMessageCost(processingTime.dividedBy(BURST_SIZE));
+    List<CompletableFuture<Outcome>> commits = new ArrayList<>();
+    for (int count = 0; count < BURST_SIZE; count++) {
+      Transaction transaction = producer.beginTransaction();
+      producer.sendRecord(transaction, new ProducerRecord<>("outcomes", "order"));
+      commits.add(
+          producer
+              .flushTransactionAsync(transaction)
+              .thenCompose(unused -> producer.commitTransactionAsync(transaction)));
+    }
+    return commits.stream().map(clients::waitFor).toList();
   }
 
   /** Each copy of the record waits for the earlier ones, on any connection. */
