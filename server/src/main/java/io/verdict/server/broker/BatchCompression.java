@@ -3,11 +3,16 @@ package io.verdict.server.broker;
 import static io.verdict.server.broker.RecordBatches.MAX_DECOMPRESSED_BYTES;
 import static io.verdict.server.broker.RecordBatches.checkFormat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
+import net.jpountz.xxhash.StreamingXXHash32;
 import net.jpountz.xxhash.XXHashFactory;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.compress.Lz4BlockOutputStream.FLG;
@@ -22,42 +27,62 @@ final class BatchCompression {
   private static final long SNAPPY_MAGIC = 0x82534e4150505900L;
   private static final int SNAPPY_HEADER_BYTES = 16;
 
+  /** Far below a G1 region: larger arrays waste part of one, or need contiguous free ones. */
+  private static final int MAX_SEGMENT_BYTES = 32 << 10;
+
   private BatchCompression() {}
 
   static Compression getCompression(ByteBuffer batch) {
     return Compression.of(getType(batch)).build();
   }
 
-  static ByteBuffer decompressStoredBatch(ByteBuffer batch) throws IOException {
+  static ByteBuf decompressStoredBatch(ByteBuffer batch) throws IOException {
     if (getType(batch) == CompressionType.NONE) {
-      return slicePayload(batch);
+      return Unpooled.wrappedBuffer(slicePayload(batch));
     }
     try (InputStream input = openStream(batch)) {
-      return ByteBuffer.wrap(input.readAllBytes());
+      return readSegments(input, Integer.MAX_VALUE);
     }
   }
 
   /** Limits the size, and refuses the streams that Java decodes and librdkafka does not. */
-  static ByteBuffer decompressNewBatch(ByteBuffer batch) throws IOException {
+  static ByteBuf decompressNewBatch(ByteBuffer batch) throws IOException {
     CompressionType type = getType(batch);
     ByteBuffer payload = slicePayload(batch);
     if (type == CompressionType.NONE) {
-      return payload;
+      return Unpooled.wrappedBuffer(payload);
     }
     if (type == CompressionType.SNAPPY) {
       validateSnappySizes(payload);
     }
     try (InputStream input =
         type == CompressionType.GZIP ? new GzipStream(payload) : openStream(batch)) {
-      byte[] bytes = input.readNBytes(MAX_DECOMPRESSED_BYTES + 1);
-      checkFormat(bytes.length <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
+      ByteBuf content = readSegments(input, MAX_DECOMPRESSED_BYTES + 1);
+      checkFormat(
+          content.readableBytes() <= MAX_DECOMPRESSED_BYTES, "decompressed size exceeds 32 MiB");
       if (input instanceof GzipStream gzip) {
         checkFormat(gzip.isSingleMember(), "gzip stream is not exactly one member");
       } else if (type == CompressionType.LZ4) {
-        validateLz4Frame(payload.order(ByteOrder.LITTLE_ENDIAN), bytes);
+        validateLz4Frame(payload.order(ByteOrder.LITTLE_ENDIAN), content);
       }
-      return ByteBuffer.wrap(bytes);
+      return content;
     }
+  }
+
+  /** Reads up to {@code maxBytes} without a second copy. The result needs no release. */
+  private static ByteBuf readSegments(InputStream input, int maxBytes) throws IOException {
+    List<ByteBuf> segments = new ArrayList<>();
+    for (int totalBytes = 0; totalBytes < maxBytes; ) {
+      int capacity = Math.min(Math.max(totalBytes, SegmentInput.WINDOW_BYTES), MAX_SEGMENT_BYTES);
+      byte[] segment = new byte[Math.min(capacity, maxBytes - totalBytes)];
+      int length = input.readNBytes(segment, 0, segment.length);
+      segments.add(Unpooled.wrappedBuffer(segment, 0, length));
+      if (length < segment.length) {
+        break;
+      }
+      totalBytes += length;
+    }
+    return Unpooled.wrappedBuffer(segments.toArray(ByteBuf[]::new));
   }
 
   private static CompressionType getType(ByteBuffer batch) {
@@ -75,12 +100,13 @@ final class BatchCompression {
   }
 
   /** Checks the parts of {@code frame} that Kafka's decoder skipped to produce {@code content}. */
-  private static void validateLz4Frame(ByteBuffer frame, byte[] content) {
+  private static void validateLz4Frame(ByteBuffer frame, ByteBuf content) {
     frame.getInt(); // Magic number.
     FLG flags = FLG.fromByte(frame.get());
     frame.get(); // Maximum block size.
     long contentSize = flags.isContentSizeSet() ? frame.getLong() : 0;
-    checkFormat(contentSize == 0 || contentSize == content.length, "LZ4 content size is wrong");
+    checkFormat(
+        contentSize == 0 || contentSize == content.readableBytes(), "LZ4 content size is wrong");
     frame.get(); // Header checksum.
     for (int header = frame.getInt(); header != 0; header = frame.getInt()) {
       // The sign bit marks an uncompressed block. A compressed one starts with a token byte.
@@ -89,11 +115,19 @@ final class BatchCompression {
       frame.position(frame.position() + length + (flags.isBlockChecksumSet() ? Integer.BYTES : 0));
     }
     checkFormat(
-        !flags.isContentChecksumSet()
-            || frame.getInt()
-                == XXHashFactory.fastestInstance().hash32().hash(content, 0, content.length, 0),
+        !flags.isContentChecksumSet() || frame.getInt() == computeLz4Checksum(content),
         "LZ4 content checksum is wrong");
     checkFormat(!frame.hasRemaining(), "bytes follow the LZ4 frame");
+  }
+
+  private static int computeLz4Checksum(ByteBuf content) {
+    try (StreamingXXHash32 hash = XXHashFactory.safeInstance().newStreamingHash32(0)) {
+      for (ByteBuffer segment : content.nioBuffers()) {
+        hash.update(
+            segment.array(), segment.arrayOffset() + segment.position(), segment.remaining());
+      }
+      return hash.getValue();
+    }
   }
 
   /**

@@ -1,13 +1,16 @@
 package io.verdict.server.broker;
 
+import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.netty.buffer.ByteBuf;
 import io.verdict.protocol.codec.Codec;
-import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,36 +59,42 @@ record CompactedBatch(
   }
 
   /** Hashes the length and the characters of UTF-8 {@code text}, without decoding it at once. */
-  private static void hashText(Hasher hasher, ByteBuffer text) {
-    int startPosition = text.position();
+  private static void hashText(Hasher hasher, ByteBuf text) {
+    int startIndex = text.readerIndex();
     int charCount = 0;
-    while (text.hasRemaining()) {
+    while (text.isReadable()) {
       charCount += decodeChunk(text).length();
     }
     hasher.putInt(charCount);
-    text.position(startPosition);
-    while (text.hasRemaining()) {
+    text.readerIndex(startIndex);
+    while (text.isReadable()) {
       hasher.putUnencodedChars(decodeChunk(text));
     }
   }
 
   /** Never ends within a character, which has at most three continuation bytes. */
-  private static String decodeChunk(ByteBuffer text) {
-    int length = Math.min(text.remaining(), TEXT_CHUNK_BYTES);
-    int maxLength = Math.min(text.remaining(), TEXT_CHUNK_BYTES + 3);
-    while (length < maxLength && (text.get(text.position() + length) & 0xc0) == 0x80) {
+  private static String decodeChunk(ByteBuf text) {
+    int length = Math.min(text.readableBytes(), TEXT_CHUNK_BYTES);
+    int maxLength = Math.min(text.readableBytes(), TEXT_CHUNK_BYTES + 3);
+    while (length < maxLength && (text.getByte(text.readerIndex() + length) & 0xc0) == 0x80) {
       length++;
     }
-    String chunk = Utils.utf8(text, length);
-    text.position(text.position() + length);
-    return chunk;
+    return text.readCharSequence(length, StandardCharsets.UTF_8).toString();
   }
 
-  private static void hashField(Hasher hasher, @Nullable ByteBuffer field) {
+  private static void hashField(Hasher hasher, @Nullable ByteBuf field) {
     if (field == null) {
       hasher.putInt(-1);
     } else {
-      hasher.putInt(field.remaining()).putBytes(field);
+      hashBytes(hasher.putInt(field.readableBytes()), field);
+    }
+  }
+
+  static void hashBytes(Hasher hasher, ByteBuf bytes) {
+    try {
+      bytes.getBytes(bytes.readerIndex(), Funnels.asOutputStream(hasher), bytes.readableBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

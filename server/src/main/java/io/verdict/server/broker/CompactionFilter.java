@@ -3,11 +3,11 @@ package io.verdict.server.broker;
 import static io.verdict.server.broker.CompactedLog.NO_TOMBSTONE;
 
 import com.google.common.collect.EvictingQueue;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.WritableByteChannel;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -78,7 +78,7 @@ final class CompactionFilter {
       RecordBatches.visitRecords(
           batch.records(),
           record -> {
-            ByteBuffer key = record.getKey();
+            ByteBuf key = record.getKey();
             if (key != null) {
               latestOffsets.putOffset(key, record.getOffset());
             }
@@ -98,7 +98,7 @@ final class CompactionFilter {
           batch.records(),
           record -> {
             int index = record.getOffsetDelta();
-            ByteBuffer key = record.getKey();
+            ByteBuf key = record.getKey();
             // A record without a key precedes the topic's compaction, and nothing supersedes it.
             tombstones.set(index, record.hasKey() && !record.hasValue());
             survivors.set(
@@ -142,14 +142,13 @@ final class CompactionFilter {
     output.write(records, 0, RecordBatches.RECORDS);
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     ByteBuffer batch = ByteBuffer.wrap(records);
-    try (WritableByteChannel compressor =
-        Channels.newChannel(
-            BatchCompression.getCompression(batch)
-                .wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2))) {
+    try (OutputStream compressor =
+        BatchCompression.getCompression(batch).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
       RecordCursor cursor = RecordCursor.openBatch(batch);
       while (cursor.readRecord()) {
         if (offsetDeltas.get(cursor.getOffsetDelta())) {
-          compressor.write(cursor.getEncodedRecord());
+          ByteBuf record = cursor.getEncodedRecord();
+          record.readBytes(compressor, record.readableBytes());
           maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
         }
       }

@@ -1,6 +1,8 @@
 package io.verdict.server.broker;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
 /**
@@ -27,7 +29,7 @@ final class LatestOffsets {
     return keyCount;
   }
 
-  void putOffset(ByteBuffer key, long offset) {
+  void putOffset(ByteBuf key, long offset) {
     ByteBuffer hash = hashKey(key);
     long high = hash.getLong();
     int tableIndex = Math.floorMod(high, TABLE_COUNT);
@@ -41,7 +43,7 @@ final class LatestOffsets {
   }
 
   /** Returns -1 for an unknown key. */
-  long getOffset(ByteBuffer key) {
+  long getOffset(ByteBuf key) {
     ByteBuffer hash = hashKey(key);
     long high = hash.getLong();
     long[] slots = tables[Math.floorMod(high, TABLE_COUNT)];
@@ -76,7 +78,9 @@ final class LatestOffsets {
     return index;
   }
 
-  private static ByteBuffer hashKey(ByteBuffer key) {
-    return ByteBuffer.wrap(Hashing.sha256().hashBytes(key).asBytes());
+  private static ByteBuffer hashKey(ByteBuf key) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    CompactedBatch.hashBytes(hasher, key);
+    return ByteBuffer.wrap(hasher.hash().asBytes());
   }
 }

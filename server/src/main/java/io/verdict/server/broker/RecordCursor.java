@@ -2,13 +2,12 @@ package io.verdict.server.broker;
 
 import static io.verdict.server.broker.RecordBatches.checkFormat;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,23 +15,24 @@ import org.jspecify.annotations.Nullable;
  * can be read. Kafka's decoder would allocate over 100 bytes for each header of 2 bytes.
  */
 final class RecordCursor {
-  private final ByteBuffer records;
+  private final SegmentInput records;
   private final long baseOffset;
   private final long baseTimestamp;
   private int remainingCount;
   private int recordPosition;
-  private int keyPosition;
-  private int valuePosition;
+  private int contentPosition;
+  private int keyEndPosition;
+  private int valueEndPosition;
   private int headersPosition;
   private long timestamp;
   private int offsetDelta;
   private int headerCount;
-  private boolean hasKey;
-  private boolean hasValue;
+  private int keyLength;
+  private int valueLength;
 
   /** Takes a batch, and its {@code records} after decompression. */
-  RecordCursor(ByteBuffer batch, ByteBuffer records) {
-    this.records = records;
+  RecordCursor(ByteBuffer batch, ByteBuf records) {
+    this.records = new SegmentInput(records);
     baseOffset = batch.getLong(RecordBatches.BASE_OFFSET);
     baseTimestamp = batch.getLong(RecordBatches.BASE_TIMESTAMP);
     remainingCount = batch.getInt(RecordBatches.RECORD_COUNT);
@@ -54,28 +54,29 @@ final class RecordCursor {
    */
   boolean readRecord() {
     if (remainingCount == 0) {
-      checkFormat(!records.hasRemaining(), "bytes follow the last record");
+      checkFormat(records.available() == 0, "bytes follow the last record");
       return false;
     }
     remainingCount--;
-    recordPosition = records.position();
-    int length = ByteUtils.readVarint(records);
-    long endPosition = (long) records.position() + length;
-    checkFormat(records.get() == 0, "record attributes are not 0");
-    timestamp = baseTimestamp + ByteUtils.readVarlong(records);
-    offsetDelta = ByteUtils.readVarint(records);
-    keyPosition = records.position();
-    hasKey = skipField(-1) >= 0;
-    valuePosition = records.position();
-    hasValue = skipField(-1) >= 0;
-    headerCount = ByteUtils.readVarint(records);
+    recordPosition = records.getPosition();
+    int length = records.readVarint();
+    long endPosition = (long) records.getPosition() + length;
+    checkFormat(records.read() == 0, "record attributes are not 0");
+    timestamp = baseTimestamp + records.readVarlong();
+    offsetDelta = records.readVarint();
+    contentPosition = records.getPosition();
+    keyLength = skipField(-1);
+    keyEndPosition = records.getPosition();
+    valueLength = skipField(-1);
+    valueEndPosition = records.getPosition();
+    headerCount = records.readVarint();
     checkFormat(headerCount >= 0, "header count is negative");
-    headersPosition = records.position();
+    headersPosition = records.getPosition();
     for (int index = 0; index < headerCount; index++) {
       skipField(0); // Header key, which is never null.
       skipField(-1); // Header value.
     }
-    checkFormat(records.position() == endPosition, "record length does not match its fields");
+    checkFormat(records.getPosition() == endPosition, "record length does not match its fields");
     return true;
   }
 
@@ -96,51 +97,49 @@ final class RecordCursor {
   }
 
   boolean hasKey() {
-    return hasKey;
+    return keyLength >= 0;
   }
 
   boolean hasValue() {
-    return hasValue;
+    return valueLength >= 0;
   }
 
-  @Nullable ByteBuffer getKey() {
-    return readField(sliceFrom(keyPosition));
+  @Nullable ByteBuf getKey() {
+    return records.sliceField(keyEndPosition, keyLength);
   }
 
-  @Nullable ByteBuffer getValue() {
-    return readField(sliceFrom(valuePosition));
+  @Nullable ByteBuf getValue() {
+    return records.sliceField(valueEndPosition, valueLength);
   }
 
-  void visitHeaders(BiConsumer<ByteBuffer, @Nullable ByteBuffer> visitor) {
-    ByteBuffer headers = sliceFrom(headersPosition);
-    while (headers.hasRemaining()) {
+  void visitHeaders(BiConsumer<ByteBuf, @Nullable ByteBuf> visitor) {
+    SegmentInput headers = new SegmentInput(records.sliceFrom(headersPosition));
+    while (headers.available() > 0) {
       visitor.accept(Objects.requireNonNull(readField(headers)), readField(headers));
     }
   }
 
   /** Returns the encoded key, value and headers. */
-  ByteBuffer getEncodedContent() {
-    return sliceFrom(keyPosition);
+  ByteBuf getEncodedContent() {
+    return records.sliceFrom(contentPosition);
   }
 
   /** The result is valid in any batch with the same base offset and base timestamp. */
-  ByteBuffer getEncodedRecord() {
-    return sliceFrom(recordPosition);
-  }
-
-  private ByteBuffer sliceFrom(int position) {
-    return records.slice(position, records.position() - position);
+  ByteBuf getEncodedRecord() {
+    return records.sliceFrom(recordPosition);
   }
 
   private int skipField(int minLength) {
-    int length = ByteUtils.readVarint(records);
+    int length = records.readVarint();
     checkFormat(
-        length >= minLength && length <= records.remaining(), "field length is out of range");
-    records.position(records.position() + Math.max(length, 0));
+        length >= minLength && length <= records.available(), "field length is out of range");
+    records.skipBytes(Math.max(length, 0));
     return length;
   }
 
-  private static @Nullable ByteBuffer readField(ByteBuffer input) {
-    return Utils.readBytes(input, ByteUtils.readVarint(input));
+  private static @Nullable ByteBuf readField(SegmentInput input) {
+    int length = input.readVarint();
+    input.skipBytes(Math.max(length, 0));
+    return input.sliceField(input.getPosition(), length);
   }
 }

@@ -1,5 +1,7 @@
 package io.verdict.server.broker;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.transaction.TransactionId;
 import java.nio.ByteBuffer;
@@ -9,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +92,7 @@ final class UnstableWrites {
     // A tombstone also cancels pending transactional offsets, so its write must be replayed.
     // So must a membership record, because Kafka validates it against those of other keys.
     if (RecordBatches.findRecord(
-            committed.entry.getBatch(),
-            record -> !record.hasValue() || OffsetsTopic.isMembershipKey(record.getKey()))
+            committed.entry.getBatch(), record -> !record.hasValue() || hasMembershipKey(record))
         != null) {
       return;
     }
@@ -111,6 +111,11 @@ final class UnstableWrites {
     }
   }
 
+  private static boolean hasMembershipKey(RecordCursor record) {
+    ByteBuf key = record.getKey();
+    return key != null && OffsetsTopic.isMembershipKey(key.nioBuffer());
+  }
+
   private void removeWrite(QueuedWrite write) {
     if (writes.remove(write)) {
       recordCount -= write.entry.getRecordCount();
@@ -126,9 +131,9 @@ final class UnstableWrites {
     List<ByteBuffer> keys = new ArrayList<>();
     RecordCursor records = RecordCursor.openBatch(write.entry.getBatch());
     while (records.readRecord()) {
-      ByteBuffer key = records.getKey();
+      ByteBuf key = records.getKey();
       if (key != null) {
-        keys.add(ByteBuffer.wrap(Utils.toArray(key)));
+        keys.add(ByteBuffer.wrap(ByteBufUtil.getBytes(key)));
       }
     }
     return keys;

@@ -101,8 +101,8 @@ class IrregularBatchTest {
         record ->
             record.visitHeaders(
                 (key, value) -> {
-                  while (key.hasRemaining()) {
-                    key.put(alphabet[random.nextInt(alphabet.length)]);
+                  for (int index = 0; index < key.readableBytes(); index++) {
+                    key.setByte(index, alphabet[random.nextInt(alphabet.length)]);
                   }
                 }));
 
