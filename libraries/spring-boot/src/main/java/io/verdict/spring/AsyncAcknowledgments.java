@@ -20,6 +20,7 @@ import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.core.log.LogAccessor;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.DelegatingMessageListener;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
 
@@ -42,8 +43,14 @@ final class AsyncAcknowledgments {
     SUPERSEDED_RECORDS.add(record);
   }
 
-  static boolean isSuperseded(ConsumerRecord<?, ?> record) {
-    return SUPERSEDED_RECORDS.contains(record);
+  /** A container that retains {@code record} delivers the same instance again. */
+  static void clearSuperseded(ConsumerRecord<?, ?> record) {
+    SUPERSEDED_RECORDS.remove(record);
+  }
+
+  /** Returns whether the container is reporting the future of a superseded {@code record}. */
+  static boolean isSupersededFailure(ConsumerRecord<?, ?> record) {
+    return SUPERSEDED_RECORDS.contains(record) && isHandlingFailedFuture();
   }
 
   /** Keeps the container from awaiting or committing {@code records} and later ones of its poll. */
@@ -56,6 +63,10 @@ final class AsyncAcknowledgments {
     }
     Map<TopicPartition, Long> firstOffsets = new HashMap<>();
     records.forEach(record -> firstOffsets.putIfAbsent(getPartition(record), record.offset()));
+    records.forEach(AsyncAcknowledgments::markSuperseded);
+    AttemptAcknowledgment.supersedeAttempts(
+        record ->
+            record.offset() >= firstOffsets.getOrDefault(getPartition(record), Long.MAX_VALUE));
     try {
       for (Object child : listChildren(container)) {
         Object state = readField(child, "listenerConsumer");
@@ -72,13 +83,12 @@ final class AsyncAcknowledgments {
   }
 
   /**
-   * Returns whether a rollback or the failure of an earlier record's future has caused a seek to
-   * before {@code record}. The container reports such failures one at a time.
+   * Returns whether the failure of an earlier record's future has caused a seek to before {@code
+   * record}. The container reports such failures one at a time.
    */
   static boolean isRedelivered(ConsumerRecord<?, ?> record, Consumer<?, ?> consumer) {
     try {
-      return isSuperseded(record)
-          || consumer.position(getPartition(record), Duration.ZERO) <= record.offset();
+      return consumer.position(getPartition(record), Duration.ZERO) <= record.offset();
     } catch (TimeoutException unknownPosition) {
       return false;
     }
@@ -98,16 +108,18 @@ final class AsyncAcknowledgments {
         : List.of(container);
   }
 
-  private static boolean usesAsyncAcks(ContainerProperties properties) {
-    return properties.isAsyncAcks()
-        || (properties.getMessageListener() instanceof AsyncRepliesAware listener
-            && listener.isAsyncReplies());
+  static boolean usesAsyncAcks(ContainerProperties properties) {
+    return properties.isAsyncAcks() || returnsFuture(properties.getMessageListener());
+  }
+
+  /** Behind another adapter, a future acknowledges even if the container does not await it. */
+  private static boolean returnsFuture(@Nullable Object listener) {
+    return (listener instanceof AsyncRepliesAware aware && aware.isAsyncReplies())
+        || (listener instanceof DelegatingMessageListener<?> adapter
+            && returnsFuture(adapter.getDelegate()));
   }
 
   private static void discardOffsets(Object state, TopicPartition partition, long firstOffset) {
-    if (!(readField(state, "offsetsInThisBatch") instanceof Map<?, ?> pendingOffsets)) {
-      return;
-    }
     Predicate<@Nullable Object> isDiscarded =
         value ->
             (value instanceof Long offset && offset >= firstOffset)
@@ -115,7 +127,8 @@ final class AsyncAcknowledgments {
                 || (value instanceof ConsumerRecord<?, ?> record
                     && getPartition(record).equals(partition)
                     && record.offset() >= firstOffset);
-    if (pendingOffsets.get(partition) instanceof List<?> offsets) {
+    if (readField(state, "offsetsInThisBatch") instanceof Map<?, ?> pendingOffsets
+        && pendingOffsets.get(partition) instanceof List<?> offsets) {
       offsets.removeIf(isDiscarded);
       if (offsets.isEmpty()) {
         pendingOffsets.remove(partition);

@@ -35,8 +35,12 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
     this.delegate = delegate;
   }
 
-  /** Wraps the error handler of a configured {@code container} before it starts. Idempotent. */
+  /**
+   * Wraps the error handler of a configured {@code container} before it starts, and its listener if
+   * that acknowledges asynchronously. Idempotent.
+   */
   public static void installHandler(AbstractMessageListenerContainer<?, ?> container) {
+    AttemptListeners.wrapListener(container.getContainerProperties());
     CommonErrorHandler handler = container.getCommonErrorHandler();
     if (handler == null && !isTransactional(container)) {
       handler = new DefaultErrorHandler(); // As the container would choose when it starts.
@@ -57,11 +61,10 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       ConsumerRecord<?, ?> record,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
+    if (AsyncAcknowledgments.isSupersededFailure(record)) {
+      return true;
+    }
     if (isClusterFailure(failure)) {
-      if (AsyncAcknowledgments.isSuperseded(record)
-          && AsyncAcknowledgments.isHandlingFailedFuture()) {
-        return true;
-      }
       ClusterFailures.awaitBackoff(container);
       return false;
     }
@@ -92,6 +95,11 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       List<ConsumerRecord<?, ?>> records,
       Consumer<?, ?> consumer,
       MessageListenerContainer container) {
+    if (!records.isEmpty() && AsyncAcknowledgments.isSupersededFailure(records.get(0))) {
+      // After a normal return, Spring Kafka 4.2 can seek past the record as if it were recovered.
+      throw new KafkaException(
+          "The future of a superseded delivery failed", KafkaException.Level.WARN, failure);
+    }
     if (isClusterFailure(failure)) {
       throw redeliverRecords(failure, records, consumer, container);
     }

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.aop.MethodBeforeAdvice;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.kafka.annotation.EnableKafka;
@@ -43,6 +44,7 @@ import org.springframework.kafka.annotation.PartitionOffset;
 import org.springframework.kafka.annotation.TopicPartition;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
+import org.springframework.kafka.listener.BatchInterceptor;
 import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
@@ -66,6 +68,7 @@ class ListenerErrorHandlerTest {
   private final List<Long> processedOffsets = new CopyOnWriteArrayList<>();
   private final List<Long> recoveredOffsets = new CopyOnWriteArrayList<>();
   private final List<Long> committedOffsets = new CopyOnWriteArrayList<>();
+  private final List<Long> consumerCommitOffsets = new CopyOnWriteArrayList<>();
   private final AtomicInteger prematureCommitCount = new AtomicInteger();
   private final DefaultErrorHandler recoveringHandler =
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
@@ -254,8 +257,40 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("spring-stale-acknowledgment-commits-aborted-offset")
   void commitsNoOffsetForTheLateFutureOfAnAbortedAttempt() throws InterruptedException {
+    assertLateFuturesCommitNoOffset();
+  }
+
+  @Test
+  void commitsNoOffsetForALateFutureWithARecordFilter() throws InterruptedException {
+    factory.setRecordFilterStrategy(record -> false);
+    assertLateFuturesCommitNoOffset();
+  }
+
+  @Test
+  void commitsNoOffsetForALateFutureWithRetryTopics() throws InterruptedException {
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    assertLateFuturesCommitNoOffset();
+  }
+
+  @Test
+  void commitsNoOffsetForALateFutureWithAnAdviceChain() throws InterruptedException {
+    AtomicInteger adviceCallCount = new AtomicInteger();
+    MethodBeforeAdvice advice =
+        (method, arguments, target) -> {
+          if (method.getName().equals("onMessage")
+              && arguments[0] instanceof ConsumerRecord<?, ?> record
+              && record.partition() == 0) {
+            adviceCallCount.incrementAndGet();
+          }
+        };
+    factory.setContainerCustomizer(
+        container -> container.getContainerProperties().setAdviceChain(advice));
+    assertLateFuturesCommitNoOffset();
+    assertThat(adviceCallCount).hasValue(15);
+  }
+
+  private void assertLateFuturesCommitNoOffset() throws InterruptedException {
     AtomicInteger partition = new AtomicInteger();
     factory.setRecordInterceptor(
         (record, consumer) -> {
@@ -265,6 +300,60 @@ class ListenerErrorHandlerTest {
     enableTransactions(/* seeksAfterError= */ true, () -> isFailing && partition.get() == 0);
     runListener(TwoPartitionFutureListener.class, abort, () -> {});
     assertThat(prematureCommitCount).hasValue(0);
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  /** The future of an aborted call stays incomplete. */
+  @EnableKafka
+  public static class PendingFutureBatchListener {
+    static final List<CompletableFuture<Void>> FUTURES = new CopyOnWriteArrayList<>();
+
+    private final Consumer<Long> processor;
+
+    PendingFutureBatchListener(Consumer<Long> processor) {
+      this.processor = processor;
+      FUTURES.clear();
+    }
+
+    @KafkaListener(
+        batch = "true",
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public CompletableFuture<Void> processRecords(List<ConsumerRecord<?, ?>> records) {
+      CompletableFuture<Void> future = new CompletableFuture<>();
+      try {
+        records.forEach(record -> processor.accept(record.offset()));
+        future.complete(null);
+      } catch (TransactionAbortableException failure) {
+        FUTURES.add(future);
+      }
+      return future;
+    }
+  }
+
+  @Test
+  void commitsNoOffsetForTheLateFutureOfAnAbortedBatch() throws InterruptedException {
+    factory.setBatchInterceptor(
+        new BatchInterceptor<>() {
+          @Override
+          public ConsumerRecords<Object, Object> intercept(
+              ConsumerRecords<Object, Object> records,
+              org.apache.kafka.clients.consumer.Consumer<Object, Object> consumer) {
+            return records;
+          }
+
+          /** Runs between a rollback and the container's next offset commit. */
+          @Override
+          public void clearThreadState(org.apache.kafka.clients.consumer.Consumer<?, ?> consumer) {
+            PendingFutureBatchListener.FUTURES.forEach(future -> future.complete(null));
+          }
+        });
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    runListener(PendingFutureBatchListener.class, abort, () -> {});
+    assertThat(prematureCommitCount).hasValue(0);
+    assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
   }
 
   /** The futures of its first two calls stay incomplete. */
@@ -294,9 +383,25 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("spring-stale-acknowledgment-stalls-container")
   void continuesIfAnAbortedAttemptsFutureCompletesFirst() throws InterruptedException {
     assertContinuesAfterCompletions(List.of(1, 0));
+  }
+
+  @Test
+  @ExpectedToFail("spring-future-rewinds-committed-offset: the acknowledgment commits offset 1")
+  void commitsNoOffsetBelowThatOfACommittedTransaction() throws InterruptedException {
+    AtomicInteger pausedPollCount = new AtomicInteger();
+    onPausedPoll =
+        lastRecord -> {
+          PendingFutureListener.FUTURES.get(0).complete(null);
+          if (pausedPollCount.incrementAndGet() == 2) {
+            lastRecord.countDown();
+          }
+        };
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    runListener(PendingFutureListener.class, abort, () -> {});
+    assertThat(committedOffsets).containsExactly(1L, 2L, 3L);
+    assertThat(consumerCommitOffsets).isSubsetOf(3L);
   }
 
   private void assertContinuesAfterCompletions(List<Integer> futureIndexes)
@@ -328,10 +433,11 @@ class ListenerErrorHandlerTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("spring-superseded-future-own-failure-duplicates-records")
-  void ignoresAFuturesOwnFailureAfterItsRecordsRedelivery() throws InterruptedException {
-    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ignoresAFuturesOwnFailureAfterItsRecordsRedelivery(boolean seeksAfterError)
+      throws InterruptedException {
+    enableTransactions(seeksAfterError, () -> isFailing);
     factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
     runListener(LateOwnFailureListener.class, abort, () -> {});
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
@@ -432,6 +538,16 @@ class ListenerErrorHandlerTest {
   @Test
   void redeliversFromTheFirstOfSeveralFailedFutures() throws InterruptedException {
     factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    assertSeveralFailedFuturesAreRedelivered();
+  }
+
+  @Test
+  @ExpectedToFail("spring-failed-future-commits-offset: Spring Kafka 3.3 only logs the failure")
+  void redeliversSeveralFailedFuturesWithoutRetryTopics() throws InterruptedException {
+    assertSeveralFailedFuturesAreRedelivered();
+  }
+
+  private void assertSeveralFailedFuturesAreRedelivered() throws InterruptedException {
     AtomicInteger callCount = new AtomicInteger();
     onRecord =
         () -> {
@@ -755,6 +871,7 @@ class ListenerErrorHandlerTest {
           Map<org.apache.kafka.common.TopicPartition, OffsetAndMetadata> offsets,
           Duration timeout) {
         countPrematureCommit(offsets);
+        offsets.values().forEach(offset -> consumerCommitOffsets.add(offset.offset()));
         super.commitSync(offsets, timeout);
       }
 
