@@ -2,6 +2,9 @@ package io.verdict.simulation;
 
 import com.google.common.base.Throwables;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.server.broker.Partition;
+import io.verdict.server.broker.PartitionCleaner;
 import io.verdict.testkit.history.CheckResult;
 import io.verdict.testkit.history.Event;
 import io.verdict.testkit.history.Event.Api;
@@ -13,7 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +36,12 @@ public final class ClusterSimulation {
 
   /** The longest transaction timeout of a {@link ProducerPool}, plus the promised 15 s. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
+
+  /** How far a follower may trail its leader during a compaction pass. */
+  private static final Duration MAX_COMPACTION_LAG = Duration.ofSeconds(1);
+
+  /** For the passes that are running when {@link #READ_TIMEOUT} ends. */
+  private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(25);
 
   private static final double AUDIT_PROBABILITY = 0.2;
   private static final double KAFKA_PROBABILITY = 0.5;
@@ -231,28 +243,68 @@ public final class ClusterSimulation {
         });
   }
 
-  private void waitUntilConverged() {
-    context.waitUntil("all replicas are restored", READ_TIMEOUT, this::hasConverged);
+  /**
+   * Followers apply entries in batches while appends continue, so they trail their leader during a
+   * compaction pass, which appends one chunk per round trip. A partition whose pass is running at
+   * the deadline must have restored its replicas by then too, and must converge after the pass.
+   */
+  void waitUntilConverged() {
+    long deadlineNanos = context.getNowNanos() + READ_TIMEOUT.toNanos();
+    Map<Integer, Long> sampledIndexes = new TreeMap<>();
+    BooleanSupplier isRestored =
+        () -> {
+          if (hasConverged()) {
+            return true;
+          }
+          long remainingNanos = deadlineNanos - context.getNowNanos();
+          if (remainingNanos >= MAX_COMPACTION_LAG.toNanos()) {
+            sampleAppliedIndexes(sampledIndexes);
+          }
+          return remainingNanos <= 0
+              && cluster.isFullyReplicated()
+              && cluster.getGroupIds().stream()
+                  .allMatch(
+                      groupId ->
+                          hasEqualAppliedIndexes(groupId)
+                              || (isCompacting(groupId)
+                                  && getAppliedIndexes(groupId).getMin()
+                                      >= sampledIndexes.getOrDefault(groupId, Long.MAX_VALUE)));
+        };
+    context.waitUntil("all replicas are restored", READ_TIMEOUT, isRestored);
+    context.waitUntil("all compaction passes have ended", COMPACTION_TIMEOUT, this::hasConverged);
   }
 
   /** Returns whether every replica votes and has applied what its leader has. */
   private boolean hasConverged() {
     cluster.startNodes();
-    if (!cluster.isFullyReplicated()) {
-      return false;
-    }
+    return cluster.isFullyReplicated()
+        && cluster.getGroupIds().stream().allMatch(this::hasEqualAppliedIndexes);
+  }
+
+  private boolean hasEqualAppliedIndexes(int groupId) {
+    LongSummaryStatistics indexes = getAppliedIndexes(groupId);
+    return indexes.getMin() == indexes.getMax();
+  }
+
+  private void sampleAppliedIndexes(Map<Integer, Long> maxIndexesByGroupId) {
     for (int groupId : cluster.getGroupIds()) {
-      long appliedIndexCount =
-          cluster.getHosts(groupId).stream()
-              .map(node -> node.findReplica(groupId))
-              .map(replica -> replica == null ? -1 : replica.getAppliedIndex())
-              .distinct()
-              .count();
-      if (appliedIndexCount > 1) {
-        return false;
-      }
+      maxIndexesByGroupId.put(groupId, getAppliedIndexes(groupId).getMax());
     }
-    return true;
+  }
+
+  /** A host without a replica counts as -1. */
+  private LongSummaryStatistics getAppliedIndexes(int groupId) {
+    return cluster.getHosts(groupId).stream()
+        .map(node -> node.findReplica(groupId))
+        .mapToLong(replica -> replica == null ? -1 : replica.getAppliedIndex())
+        .summaryStatistics();
+  }
+
+  boolean isCompacting(int groupId) {
+    SimulatedNode leader = GroupIds.isPartition(groupId) ? cluster.findLeader(groupId) : null;
+    Partition partition = leader == null ? null : leader.findPartition(groupId);
+    PartitionCleaner cleaner = partition == null ? null : partition.getCleaner();
+    return cleaner != null && cleaner.isPassRunning();
   }
 
   /**

@@ -143,6 +143,10 @@ public final class PartitionCleaner {
     context.loop().execute(() -> entry.callback().accept(error));
   }
 
+  public boolean isPassRunning() {
+    return isPassRunning;
+  }
+
   /** Returns the log time. It stops while an entry commits, so no tombstone ages before that. */
   long getTimeMillis() {
     return pendingEntries.isEmpty()
