@@ -86,6 +86,38 @@ class CompactedRecoveryTest {
         .containsExactly(groupId);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void servesTheChunksOfAPartialCopyDirectlyAfterTheRecovery(int earlierPassCount)
+      throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, earlierPassCount);
+    interruptCopyAfterFirstChunk(hosts.get(2));
+
+    runRecoveryWithout(hosts.subList(0, 2));
+
+    assertThat(getLeaderPartition().getLogStartOffset()).isZero();
+    assertThat(clients.readBatches(groupId, 0).batches()).hasSize(1);
+    ReadResult lostRange = clients.readBatches(groupId, KEY_COUNT);
+    assertThat(lostRange.status()).isNotEqualTo(ReadResult.Status.OFFSET_OUT_OF_RANGE);
+    assertThat(lostRange.batches()).isEmpty();
+    scenario.runFor(Duration.ofSeconds(30));
+    commitRecord("new", "value");
+    assertThat(readKeys()).contains("key0", "new");
+  }
+
+  @Test
+  void keepsTheChunksOfAPartialCopyIfNoWriteFollowedAnEarlierRecovery() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, 0);
+    recoverWithout(hosts.subList(0, 2));
+    hosts.get(2).killProcess();
+    compactTopic();
+    resumeCopyUntilFirstChunk(hosts.get(2));
+
+    recoverWithout(hosts.subList(0, 2));
+
+    assertThat(readKeys()).contains("key0");
+  }
+
   @Test
   void prefersACompleteSurvivorToOneWithoutAnyChunk() throws IOException {
     List<SimulatedNode> hosts = createTopic(5, 0);
@@ -199,6 +231,19 @@ class CompactedRecoveryTest {
   @Test
   void servesNoOverwrittenValueFromAFullFollowerDuringItsCatchUp() throws IOException {
     assertRecoveryDuringCatchUpServesNoOverwrittenValue(/* isDiskFull= */ true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesNoDeletedChunkDirectlyAfterTheRecovery(boolean isDiskFull) throws IOException {
+    List<SimulatedNode> hosts = overwriteAndDeleteKeyWithLaggingFollower(isDiskFull);
+    dropAppendsAfterFirstChunk(hosts.get(2));
+    resumeFollower(hosts.get(2));
+
+    runRecoveryWithout(hosts.subList(0, 2));
+
+    assertThat(clients.readBatches(groupId, 0).status())
+        .isEqualTo(ReadResult.Status.OFFSET_OUT_OF_RANGE);
   }
 
   @Test
@@ -395,6 +440,10 @@ class CompactedRecoveryTest {
     follower.killProcess();
     commitRecord("later", "value");
     compactTopic();
+    resumeCopyUntilFirstChunk(follower);
+  }
+
+  private void resumeCopyUntilFirstChunk(SimulatedNode follower) {
     dropAppendsAfterFirstChunk(follower);
     follower.startProcess();
     scenario.runFor(Duration.ofSeconds(5));
@@ -421,17 +470,20 @@ class CompactedRecoveryTest {
   }
 
   private Findings recoverWithout(List<SimulatedNode> lostNodes) throws IOException {
+    Findings findings = runRecoveryWithout(lostNodes);
+    scenario.runFor(Duration.ofSeconds(30));
+    scenario.waitUntilReplicated();
+    return findings;
+  }
+
+  private Findings runRecoveryWithout(List<SimulatedNode> lostNodes) throws IOException {
     lostNodes.forEach(SimulatedNode::eraseDisk);
     scenario.simulation.setInterceptor((source, target, message) -> 0);
     scenario.simulation.monitor.resetHistory();
     scenario.cluster.startNodes();
     // Every replica is appointed once, and tries to adopt the best log.
     scenario.runFor(Duration.ofMinutes(2));
-    Findings findings =
-        new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
-    scenario.runFor(Duration.ofSeconds(30));
-    scenario.waitUntilReplicated();
-    return findings;
+    return new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario)).recoverCluster();
   }
 
   private void commitRecord(String key, String value) {

@@ -56,6 +56,14 @@ final class OffsetGaps {
     return endOffset;
   }
 
+  /**
+   * Returns whether a recovery has followed the log end {@code offset}. A gap's start does not show
+   * that, because {@link #addGap} extends a gap that no write follows.
+   */
+  boolean hasGapEndingAbove(long offset) {
+    return gaps.stream().anyMatch(gap -> gap.endOffset() > offset);
+  }
+
   List<Gap> listGaps() {
     return List.copyOf(gaps);
   }

@@ -122,8 +122,7 @@ public final class Partition {
   /** Returns whether chunks follow an installed snapshot, and no recovery has given them up. */
   private boolean hasSourceChunks(CompactedLog log) {
     long endOffset = sourceOffsets.compactedEndOffset();
-    return log.getStartOffset() < endOffset
-        && state.gaps.listGaps().stream().noneMatch(gap -> gap.endOffset() > endOffset);
+    return log.getStartOffset() < endOffset && !state.gaps.hasGapEndingAbove(endOffset);
   }
 
   /** See {@link StateMachine#findMissingOffset}. */

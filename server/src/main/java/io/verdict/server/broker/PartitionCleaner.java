@@ -207,9 +207,7 @@ public final class PartitionCleaner {
   /** Only a recovery makes a leader lack a chunk, and it logs an offset gap. */
   private boolean isLostByRecovery(OffsetGaps.Gap missing) {
     return log.containsOffset(missing.startOffset())
-        || (log.hasChunks()
-            && partition.getState().gaps.listGaps().stream()
-                .anyMatch(gap -> gap.startOffset() >= missing.endOffset()));
+        || (log.hasChunks() && partition.getState().gaps.hasGapEndingAbove(missing.endOffset()));
   }
 
   /**

@@ -44,9 +44,17 @@ final class Retention {
 
   long getLogStartOffset() {
     CompactedLog compactedLog = partition.getState().compactedLog;
-    return firstWriteOffset > compactedLog.getEndOffset()
-        ? firstWriteOffset
-        : compactedLog.getStartOffset();
+    if (firstWriteOffset <= compactedLog.getEndOffset()) {
+      return compactedLog.getStartOffset();
+    }
+    // After a recovery, the cleaner keeps the undeleted chunks and replaces the missing range by an
+    // empty one. Until then reads of that range are retried, and no consumer may skip the chunks.
+    long chunkOffset = Math.max(compactedLog.getStartOffset(), partition.getSourceStartOffset());
+    return chunkOffset < compactedLog.getEndOffset()
+            && replica.isLeader()
+            && partition.getState().gaps.hasGapEndingAbove(firstWriteOffset)
+        ? chunkOffset
+        : firstWriteOffset;
   }
 
   /** Returns the log start offset, unless that skips chunks before a range that a recovery lost. */
