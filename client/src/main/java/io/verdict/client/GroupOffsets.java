@@ -15,9 +15,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * The offsets that one transaction commits for one consumer group.
+ * The offsets that one transaction commits for one member of a consumer group.
  *
- * @param member the group metadata with which the first of them was sent
+ * @param member the metadata with the lowest generation with which any of them was sent
  */
 record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> offsets) {
   private static final int MAX_SIZE_BYTES = 4 << 20;
@@ -27,13 +27,40 @@ record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndM
 
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
-  /** Throws unless every part of {@link #splitOffsets} yields a request that can be sent. */
-  void checkLimits() {
-    if (offsets.size() > Limits.MAX_OFFSETS_PER_TRANSACTION) {
+  /**
+   * Throws unless the entries of {@code groupId} are within a group's limits together, and every
+   * part of their {@link #splitOffsets} yields a request that can be sent.
+   */
+  static void checkLimits(List<GroupOffsets> entries, String groupId) {
+    long offsetCount = 0;
+    long sizeBytes = 0;
+    for (GroupOffsets entry : entries) {
+      if (entry.member.groupId().equals(groupId)) {
+        offsetCount += entry.offsets.size();
+        sizeBytes += entry.measureOffsets();
+      }
+    }
+    if (offsetCount > Limits.MAX_OFFSETS_PER_TRANSACTION) {
       throw new IllegalArgumentException(
           "One group has %d offsets; the limit is %d"
-              .formatted(offsets.size(), Limits.MAX_OFFSETS_PER_TRANSACTION));
+              .formatted(offsetCount, Limits.MAX_OFFSETS_PER_TRANSACTION));
     }
+    if (sizeBytes > MAX_SIZE_BYTES) {
+      throw new IllegalArgumentException(
+          "The offsets of one group have %d bytes; the limit is %d"
+              .formatted(sizeBytes, MAX_SIZE_BYTES));
+    }
+  }
+
+  /** Compares everything but the generation. */
+  boolean hasMember(ConsumerGroupMetadata other) {
+    return member.groupId().equals(other.groupId())
+        && member.memberId().equals(other.memberId())
+        && member.groupInstanceId().equals(other.groupInstanceId());
+  }
+
+  /** Returns the size in bytes. Throws if one offset exceeds a request. */
+  private long measureOffsets() {
     long headerBytes = getHeaderBytes();
     long sizeBytes = headerBytes;
     for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : offsets.entrySet()) {
@@ -45,11 +72,7 @@ record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndM
       }
       sizeBytes += entryBytes;
     }
-    if (sizeBytes > MAX_SIZE_BYTES) {
-      throw new IllegalArgumentException(
-          "The offsets of one group have %d bytes; the limit is %d"
-              .formatted(sizeBytes, MAX_SIZE_BYTES));
-    }
+    return sizeBytes;
   }
 
   /** Returns disjoint parts that each fit in one request. */

@@ -72,8 +72,8 @@ final class OffsetSender {
   }
 
   /**
-   * Refuses offsets that overlap those of an undecided transaction. If that one aborted and this
-   * one committed, the group would skip the input of the aborted one.
+   * Refuses offsets that overlap those of another undecided transaction. If that one aborted and
+   * this one committed, the group would skip the input of the aborted one.
    */
   void addWrite(Transaction transaction, GroupOffsets offsets) {
     if (transaction.getOutcome() != null) {
@@ -81,7 +81,7 @@ final class OffsetSender {
     }
     removeDecidedWrites();
     for (OffsetWrite other : writes.values()) {
-      if (other.offsets.overlaps(offsets)) {
+      if (other.transaction != transaction && other.offsets.overlaps(offsets)) {
         listener.onOffsetsFailed(
             transaction,
             "Transaction "

@@ -199,18 +199,33 @@ public final class Transaction {
     }
   }
 
-  /** The first metadata of a group is kept, so that a later generation vouches for no offset. */
+  /**
+   * Keeps each member's lowest generation, so that a later one validates no earlier input. A
+   * partition that several members sent is validated for each of them, and has the last offset in
+   * all their requests, whose order is undefined.
+   */
   void bufferOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> added) {
     synchronized (lock) {
       resumeTimeout();
-      for (GroupOffsets group : offsets) {
-        if (group.member().groupId().equals(member.groupId())) {
-          group.offsets().putAll(added);
-          return;
+      int memberIndex = -1;
+      for (int index = 0; index < offsets.size(); index++) {
+        GroupOffsets entry = offsets.get(index);
+        if (entry.hasMember(member)) {
+          memberIndex = index;
+        } else if (entry.member().groupId().equals(member.groupId())) {
+          added.forEach(entry.offsets()::replace);
         }
       }
       offsets = new ArrayList<>(offsets);
-      offsets.add(new GroupOffsets(member, new LinkedHashMap<>(added)));
+      if (memberIndex < 0) {
+        offsets.add(new GroupOffsets(member, new LinkedHashMap<>(added)));
+        return;
+      }
+      GroupOffsets entry = offsets.get(memberIndex);
+      entry.offsets().putAll(added);
+      if (member.generationId() < entry.member().generationId()) {
+        offsets.set(memberIndex, new GroupOffsets(member, entry.offsets()));
+      }
     }
   }
 

@@ -318,7 +318,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
         Objects.requireNonNull(groupMetadata, "groupMetadata");
         if (!offsets.isEmpty()) {
           transaction.bufferOffsets(groupMetadata, offsets);
-          transaction.getOffsets().forEach(GroupOffsets::checkLimits);
+          GroupOffsets.checkLimits(transaction.getOffsets(), groupMetadata.groupId());
         }
       } catch (RuntimeException exception) {
         abortLocally(

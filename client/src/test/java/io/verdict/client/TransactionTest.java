@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -476,6 +478,45 @@ class TransactionTest extends SimulatedClientFixture {
         .allMatch(byteCount -> byteCount <= Limits.MAX_BATCH_BYTES);
     assertThat(requests.stream().flatMap(request -> request.offsets().stream()).distinct().count())
         .isEqualTo(offsets.size());
+  }
+
+  @Test
+  void sendsEachMembersOffsetsWithItsMetadataAndTheLastValue() {
+    Transaction transaction = producer.beginTransaction();
+    sendOffset(transaction, "first", 0, new OffsetAndMetadata(10));
+    sendOffset(transaction, "second", 1, new OffsetAndMetadata(20));
+    sendOffset(transaction, "third", 0, new OffsetAndMetadata(30));
+    producer.commitTransactionAsync(transaction);
+    runForMillis(2_000);
+
+    assertThat(
+            cluster.getRequests(BrokerMessage.WriteOffsets.class).stream()
+                .flatMap(
+                    request ->
+                        request.offsets().stream()
+                            .map(offset -> request.memberId() + "=" + offset.offset())))
+        .containsOnly("first=30", "second=20", "third=30");
+  }
+
+  @Test
+  void limitsTheOffsetsOfAllMembersOfAGroupTogether() {
+    Transaction transaction = producer.beginTransaction();
+    OffsetAndMetadata offset = new OffsetAndMetadata(1, "x".repeat(1_000_000));
+    for (int partition = 0; partition < 4; partition++) {
+      sendOffset(transaction, "member-" + partition, partition, offset);
+    }
+
+    assertThatThrownBy(() -> sendOffset(transaction, "last", 4, offset))
+        .hasMessageContaining("The offsets of one group");
+  }
+
+  @SuppressWarnings("removal") // Only a running consumer offers another way to obtain the metadata.
+  private void sendOffset(
+      Transaction transaction, String memberId, int partition, OffsetAndMetadata offset) {
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition("input", partition), offset),
+        new ConsumerGroupMetadata("group", 1, memberId, Optional.empty()));
   }
 
   @Test

@@ -279,6 +279,54 @@ class TransactionalOffsetTest {
     assertThat(fixture.waitForStableOffset()).isEqualTo(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void abortsNativeTransactionWithTheOffsetsOfASecondStaleMember(int secondPartition) {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Member stale = fixture.joinGroup();
+    Member current = fixture.joinGroup();
+
+    assertAborted(commitTwoOffsets(producer, current, stale, secondPartition), "UNKNOWN_MEMBER_ID");
+    assertAborted(commitTwoOffsets(producer, stale, current, secondPartition), "UNKNOWN_MEMBER_ID");
+  }
+
+  @Test
+  void checksTheLowestGenerationOfANativeTransactionsMember() {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    fixture.joinGroup();
+    Member current = fixture.joinGroup();
+    Member stale = new Member(current.memberId(), current.generationId() - 1);
+
+    assertAborted(commitTwoOffsets(producer, current, stale, 1), "ILLEGAL_GENERATION");
+    assertAborted(commitTwoOffsets(producer, stale, current, 1), "ILLEGAL_GENERATION");
+  }
+
+  @Test
+  void commitsTheLastOffsetOfAPartitionThatTwoMembershipsSent() {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Member member = fixture.joinGroup();
+
+    assertThat(fixture.awaitResult(commitTwoOffsets(producer, Member.NONE, member, 0)))
+        .isInstanceOf(Committed.class);
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  /** Sends offset 10 of partition 0 as {@code first}, and then offset 20 as {@code second}. */
+  private static CompletableFuture<Outcome> commitTwoOffsets(
+      VerdictProducer<String, String> producer, Member first, Member second, int secondPartition) {
+    Transaction transaction = producer.beginTransaction();
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10)),
+        createMetadata(first));
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition(TOPIC, secondPartition), new OffsetAndMetadata(20)),
+        createMetadata(second));
+    return producer.commitTransactionAsync(transaction);
+  }
+
   @Test
   void abortsNativeTransactionAfterInvalidOffsets() {
     VerdictProducer<String, String> producer = openNativeProducer();
