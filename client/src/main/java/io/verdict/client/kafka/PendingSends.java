@@ -28,6 +28,7 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,11 @@ import org.slf4j.LoggerFactory;
  */
 final class PendingSends {
   private static final int LARGE_TRANSACTION_BYTES = 1 << 20;
+
+  /** Upper bounds of what the v2 format adds to a record's key and value, and to each header. */
+  private static final int RECORD_FRAMING_BYTES = 36;
+
+  private static final int HEADER_FRAMING_BYTES = 10;
 
   private final OutcomeProducer<byte[], byte[]> producer;
   private final Transaction transaction;
@@ -231,17 +237,24 @@ final class PendingSends {
     }
     producer.sendRecord(transaction, record);
     Send send = new Send(recordCount++, record, callback, new CompletableFuture<>());
-    payloadBytes += record.key() == null ? 0 : record.key().length;
-    payloadBytes += record.value() == null ? 0 : record.value().length;
-    for (Header header : record.headers()) {
-      payloadBytes += header.key().length() + (header.value() == null ? 0 : header.value().length);
-    }
+    payloadBytes += estimateEncodedBytes(record);
     sends.add(send);
     lastSend = send;
     if (flushTimer == null) {
       flushTimer = scheduler.schedule(this::writeRecords, lingerMillis, TimeUnit.MILLISECONDS);
     }
     return send;
+  }
+
+  private static long estimateEncodedBytes(ProducerRecord<byte[], byte[]> record) {
+    long byteCount = RECORD_FRAMING_BYTES;
+    byteCount += record.key() == null ? 0 : record.key().length;
+    byteCount += record.value() == null ? 0 : record.value().length;
+    for (Header header : record.headers()) {
+      byteCount += HEADER_FRAMING_BYTES + Utils.utf8Length(header.key());
+      byteCount += header.value() == null ? 0 : header.value().length;
+    }
+    return byteCount;
   }
 
   private void writeRecords() {

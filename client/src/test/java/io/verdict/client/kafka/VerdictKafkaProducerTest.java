@@ -230,6 +230,29 @@ class VerdictKafkaProducerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"150000, 0, a, 0", "100, 4000, a, 1", "400, 1, €, 1000"})
+  void countsFramingAndEncodedHeaderKeysInTheSizeOfATransaction(
+      int recordCount, int headerCount, String keyCharacter, int keyLength) throws Exception {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    nativeProducer = replaceFlush(written);
+    ProducerRecord<String, String> record = new ProducerRecord<>("orders", "xx");
+    for (int index = 0; index < headerCount; index++) {
+      record.headers().add(keyCharacter.repeat(keyLength), null);
+    }
+    try (var producer = beginTransaction(600_000)) {
+      for (int index = 0; index < recordCount; index++) {
+        producer.send(record);
+      }
+      CompletableFuture<Void> commit = CompletableFuture.runAsync(producer::commitTransaction);
+      waitUntilBlocked(commit, written, 1);
+      assertThat(cluster.getCommittedRecords().size()).isZero();
+
+      written.complete(null);
+      commit.get();
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "kafka-adapter-close-shortens-slow-commit",
