@@ -13,6 +13,7 @@ import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.KafkaTypes;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
+import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -32,6 +34,9 @@ import org.apache.kafka.common.protocol.Errors;
 /** Describes the live brokers and the requested topics. It never creates a topic. */
 public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
+
+  /** Leaves time for the client's other requests, and limits its rate of reconnections. */
+  private static final long EMPTY_LIST_CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final KafkaLoop loop;
   private final KafkajsRetryGuard retryGuard;
@@ -61,7 +66,13 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       return;
     }
     if (!isCacheable(data)) {
-      request.sendResponse(createResponse(request, data, reachability));
+      MetadataResponseData response = createResponse(request, data, reachability);
+      request.sendResponse(response);
+      KafkaConnection connection = request.getConnection();
+      if (response.brokers().isEmpty() && connection.isLibrdkafka()) {
+        // Its admin client repeats the request only when a connection changes its state.
+        loop.getEventLoop().schedule(EMPTY_LIST_CLOSE_DELAY_NANOS, connection::close);
+      }
       return;
     }
     var key =
