@@ -252,6 +252,20 @@ class IdempotentSequenceTest {
     assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(startOffset + 1);
   }
 
+  /** After another record has failed, librdkafka resends the unacknowledged ones in a new epoch. */
+  @Test
+  @ExpectedToFail("librdkafka-epoch-bump-duplicates: the batch is identical to a new, equal record")
+  void retryUnderANewEpochIsWrittenOnce() {
+    assertThat(sendBatch(getLeader(), 0)).isEqualTo(Errors.NONE);
+    record = new SimpleRecord(2, new byte[1]);
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
+    MemoryRecords resent =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 1, 0, record);
+    client.callNode(getLeader(), KafkaRequests.createProduce(null, PARTITION, resent));
+
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(2);
+  }
+
   @Test
   void deposedLeaderReportsNoGap() {
     SimulatedNode deposed = getLeader();
