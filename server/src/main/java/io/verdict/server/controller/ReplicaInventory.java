@@ -98,16 +98,7 @@ public final class ReplicaInventory {
     return survivors.stream()
         .filter(replica -> replica.firstMissingOffset() >= 0)
         .filter(replica -> replica.incomplete() && replica.firstMissingOffset() < maxOffset)
-        .filter(replica -> !isLaggingLearner(replica, survivors.get(0), maxOffset))
         .toList();
-  }
-
-  /** It cannot displace a best survivor that has the most records, and may be copying that one. */
-  private static boolean isLaggingLearner(
-      StoredReplica replica, StoredReplica best, long maxOffset) {
-    return !replica.voter()
-        && best.firstMissingOffset() == maxOffset
-        && LOG_END_ORDER.compare(replica, best) < 0;
   }
 
   /** Returns the members that a group's most up-to-date replica knows, or none. */

@@ -1,6 +1,7 @@
 package io.verdict.server.health;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
@@ -12,6 +13,7 @@ import io.verdict.protocol.message.NodeMessage.StoredReplica;
 import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.server.controller.ReplicaInventory;
 import io.verdict.server.controller.RetentionSuspension;
 import java.io.IOException;
@@ -98,6 +100,9 @@ public final class RecoveryProcedure {
    */
   private final Set<Integer> unlocatedGroupIds = new TreeSet<>();
 
+  /** By group id, the nodes without whose answer the latest pass did not recover a group. */
+  private final Map<Integer, Set<Integer>> missingNodeIds = new TreeMap<>();
+
   /** By group id, the learner that leads in place of survivors with full disks. */
   private final Map<Integer, Integer> substituteNodeIds = new TreeMap<>();
 
@@ -137,21 +142,19 @@ public final class RecoveryProcedure {
   /** Recovers what {@link #examineCluster} lists, and the groups on brokers that it cannot know. */
   public Findings recoverCluster() throws IOException {
     Findings findings = examineCluster();
-    List<Survivor> survivors = new ArrayList<>(findings.survivors());
     List<AffectedPartition> unknownPartitions = List.of();
-    if (includesMetadata(survivors) || !findings.lostPartitions().isEmpty()) {
+    if (includesMetadata(findings.survivors()) || !findings.lostPartitions().isEmpty()) {
       requireUpgradedNodes();
     }
-    recoverGroups(survivors);
+    List<Survivor> survivors = new ArrayList<>(recoverGroups(findings.survivors()));
     if (includesMetadata(survivors)) {
       // No request is performed until the metadata agrees with the brokers' disks.
       recreatePartitions(List.of());
       queryDirectories();
-      List<Survivor> laterSurvivors = findSurvivors(collectInventory());
-      recoverGroups(laterSurvivors);
-      survivors.addAll(laterSurvivors);
+      survivors.addAll(recoverGroups(findSurvivors(collectInventory())));
       unknownPartitions = examinePartitions().listRecoveredPartitions();
     }
+    failIfNodesAreMissing();
     List<AffectedPartition> lostPartitions = confirmLosses(findings.lostPartitions());
     Lists.partition(lostPartitions, RECREATION_BATCH_SIZE).forEach(this::recreatePartitions);
     return new Findings(
@@ -303,18 +306,77 @@ public final class RecoveryProcedure {
     return survivors;
   }
 
-  /** Repeats the request, because its effect is in memory until a new leader commits it. */
-  private void recoverGroups(List<Survivor> survivors) throws IOException {
+  /** Recovers the groups for which no node is missing, and returns their survivors. */
+  private List<Survivor> recoverGroups(List<Survivor> candidates) throws IOException {
+    ReplicaInventory inventory = collectInventory();
+    ClusterMetadata metadata = readMetadata(inventory);
+    missingNodeIds.clear();
+    for (int groupId : listGroupIds(candidates)) {
+      Set<Integer> nodeIds = findMissingNodes(inventory, metadata, groupId);
+      if (!nodeIds.isEmpty()) {
+        missingNodeIds.put(groupId, nodeIds);
+      }
+    }
+    List<Survivor> survivors = omitWaitingGroups(candidates);
     List<Integer> groupIds = listGroupIds(survivors);
     // Only once, since each replica that the new leader rebuilds is incomplete for a while too.
-    findSupersededReplicas(collectInventory(), groupIds).forEach(this::archiveReplica);
+    findSupersededReplicas(inventory, groupIds).forEach(this::archiveReplica);
+    overrideMemberships(groupIds);
+    return survivors;
+  }
+
+  /**
+   * Returns a group's voters and learners that have not answered. Each may have applied entries
+   * that the best known survivor lacks, and would halt at the recovered log's conflicting ones.
+   */
+  private Set<Integer> findMissingNodes(
+      ReplicaInventory inventory, ClusterMetadata metadata, int groupId) {
+    Set<Integer> nodeIds = new TreeSet<>(inventory.getMemberIds(groupId));
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    if (partition != null) {
+      nodeIds.addAll(Ints.asList(partition.replicaNodeIds()));
+    }
+    if (!GroupIds.isPartition(groupId)) {
+      // A controller that was removed from `controllers` has stopped permanently.
+      nodeIds.retainAll(unreachableNodeIds);
+    }
+    nodeIds.removeAll(directoryIds.keySet());
+    return nodeIds;
+  }
+
+  private List<Survivor> omitWaitingGroups(List<Survivor> survivors) {
+    return survivors.stream()
+        .filter(survivor -> !missingNodeIds.containsKey(survivor.groupId()))
+        .toList();
+  }
+
+  private void failIfNodesAreMissing() throws IOException {
+    if (!missingNodeIds.isEmpty()) {
+      throw new IOException(
+          ("Groups %s wait for nodes %s, which did not answer and may have later entries."
+                  + " Start every surviving node, and each lost one with an empty data directory,"
+                  + " and repeat")
+              .formatted(
+                  missingNodeIds.keySet(),
+                  missingNodeIds.values().stream()
+                      .flatMap(Set::stream)
+                      .distinct()
+                      .sorted()
+                      .toList()));
+    }
+  }
+
+  /** Repeats the request, because its effect is in memory until a new leader commits it. */
+  private void overrideMemberships(List<Integer> initialGroupIds) throws IOException {
+    List<Integer> groupIds = initialGroupIds;
     for (int attemptCount = 0; !groupIds.isEmpty(); attemptCount++) {
       waitForAttempt(attemptCount, "Some groups have no leader");
       ReplicaInventory inventory = collectInventory();
       groupIds =
           listGroupIds(
-              askReplicas(
-                  inventory, groupIds, groupId -> selectNewVoters(inventory, groupId), true));
+              omitWaitingGroups(
+                  askReplicas(
+                      inventory, groupIds, groupId -> selectNewVoters(inventory, groupId), true)));
     }
   }
 

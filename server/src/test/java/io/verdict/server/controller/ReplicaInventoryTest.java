@@ -15,13 +15,14 @@ class ReplicaInventoryTest {
   private final ReplicaInventory inventory = new ReplicaInventory();
 
   @ParameterizedTest
-  @CsvSource({"false, 50, 0", "false, 100, 1", "false, 150, 1", "true, 50, 1"})
-  void supersedesAnIncompleteReplicaUnlessItIsALaggingLearner(
-      boolean isVoter, long lastIndex, int expectedCount) {
+  @CsvSource({"false, 50", "false, 100", "false, 150", "true, 50"})
+  void supersedesAnIncompleteReplica(boolean isVoter, long lastIndex) {
     addReplica(1, /* isVoter= */ true, 100, END_OFFSET);
     addReplica(2, isVoter, lastIndex, END_OFFSET / 2);
 
-    assertThat(inventory.listSupersededSurvivors(GROUP_ID)).hasSize(expectedCount);
+    assertThat(inventory.listSupersededSurvivors(GROUP_ID))
+        .extracting(StoredReplica::nodeId)
+        .containsExactly(2);
   }
 
   private void addReplica(int nodeId, boolean isVoter, long lastIndex, long firstMissingOffset) {
