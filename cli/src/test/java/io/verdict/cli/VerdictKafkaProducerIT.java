@@ -22,6 +22,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -77,8 +78,22 @@ class VerdictKafkaProducerIT {
             .isEqualTo(offsets.get(send.getKey()));
       }
       assertThat(slow.partitionsFor("offsets").get(0).replicas())
-          .containsExactlyInAnyOrder(consumer.partitionsFor("offsets").get(0).replicas());
+          .containsExactlyInAnyOrderElementsOf(listConfiguredBrokers());
     }
+  }
+
+  /** A Kafka client's metadata would lack the address of a broker that counts as failed or slow. */
+  private static List<Node> listConfiguredBrokers() {
+    return cluster.processes().getNodes(Role.BROKER).stream()
+        .map(LocalNode::config)
+        .map(
+            config ->
+                new Node(
+                    config.nodeId(),
+                    config.advertisedListener().host(),
+                    config.advertisedListener().port(),
+                    config.rack()))
+        .toList();
   }
 
   @Test
