@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +28,11 @@ public final class Transaction {
   volatile @Nullable KeyCreationTime keyCreationTime;
 
   volatile long deadlineNanos;
+
+  volatile long bufferTimeoutNanos = Long.MAX_VALUE;
+
+  /** When a send began to wait for {@code buffer.memory}, or the maximum if none waits. */
+  volatile long bufferWaitStartNanos = Long.MAX_VALUE;
 
   /** Confined to the event loop. */
   final TransactionProgress progress = new TransactionProgress();
@@ -88,6 +94,14 @@ public final class Transaction {
         deadlineNanos = Long.MAX_VALUE;
       }
     }
+  }
+
+  /**
+   * Has the transaction aborted if a send waits for {@code buffer.memory} and none of its writes is
+   * acknowledged for {@code timeout}. By default only the transaction's timeout limits that wait.
+   */
+  public void setBufferTimeout(Duration timeout) {
+    bufferTimeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
   }
 
   /**

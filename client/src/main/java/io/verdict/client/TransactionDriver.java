@@ -1,6 +1,7 @@
 package io.verdict.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.cluster.RetryScheduler;
@@ -213,6 +214,7 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     decisions.recordResponseTime(
         write.transaction, loop.getMonotonicNanos() - write.routeNanos, write.sendCount > 1);
     write.transaction.progress.setPositions(write, baseOffset);
+    write.transaction.progress.lastAcknowledgementNanos = loop.getMonotonicNanos();
     write.transaction.progress.pendingWriteCount--;
     advanceTransaction(write.transaction);
   }
@@ -402,6 +404,11 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     if (nowNanos >= transaction.deadlineNanos || callEnded) {
       transaction.abortLocally(
           AbortReason.TIMED_OUT, Decisions.describeReason(AbortReason.TIMED_OUT));
+    } else if (hasExceededBufferTimeout(transaction, nowNanos)) {
+      transaction.abortLocally(
+          AbortReason.TIMED_OUT,
+          "A send waited for buffer.memory, and no write was acknowledged for %d ms"
+              .formatted(NANOSECONDS.toMillis(transaction.bufferTimeoutNanos)));
     }
     if (transaction.getOutcome() instanceof Aborted aborted) {
       propagateAbort(transaction, aborted, null);
@@ -416,6 +423,13 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
           null,
           "A timeout elapsed while waiting for " + transaction.describeWait());
     }
+  }
+
+  /** Memory is released only when all writes are acknowledged, so each one restarts the timeout. */
+  private static boolean hasExceededBufferTimeout(Transaction transaction, long nowNanos) {
+    long startNanos =
+        Math.max(transaction.bufferWaitStartNanos, transaction.progress.lastAcknowledgementNanos);
+    return startNanos < nowNanos && nowNanos - startNanos >= transaction.bufferTimeoutNanos;
   }
 
   /**

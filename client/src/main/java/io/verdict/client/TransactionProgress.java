@@ -41,6 +41,8 @@ final class TransactionProgress {
 
   long firstWriteNanos = Long.MAX_VALUE;
 
+  long lastAcknowledgementNanos = Long.MIN_VALUE;
+
   /** When the commit request was first sent. */
   long commitRequestNanos;
 

@@ -274,7 +274,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       SerializedRecord serialized = serializeRecord(record, loop.getWallClockMillis());
       boolean buffered = bufferRecord(transaction, serialized);
       if (!buffered && !runtime.isOnLoop()) {
-        flushTransaction(transaction);
+        runtime.awaitResult(flushForBufferMemory(transaction), transactionTimeoutNanos);
         buffered = bufferRecord(transaction, serialized);
       }
       failure = buffered ? null : registry.describeMemoryLimit();
@@ -539,6 +539,14 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
 
   private SerializedRecord serializeRecord(ProducerRecord<K, V> record, long nowMillis) {
     return SerializedRecord.serializeRecord(record, keySerializer, valueSerializer, nowMillis);
+  }
+
+  /** Flushes under the timeout of {@link Transaction#setBufferTimeout}. */
+  CompletableFuture<Void> flushForBufferMemory(Transaction transaction) {
+    CompletableFuture<Void> flushed = flushTransactionAsync(transaction);
+    transaction.bufferWaitStartNanos = loop.getMonotonicNanos();
+    return flushed.whenComplete(
+        (unused, failure) -> transaction.bufferWaitStartNanos = Long.MAX_VALUE);
   }
 
   private boolean bufferRecord(Transaction transaction, SerializedRecord record) {

@@ -1,7 +1,9 @@
 package io.verdict.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.verdict.client.kafka.VerdictKafkaProducer;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.CoordinatorMessage.CommitTransaction;
 import io.verdict.protocol.net.Address;
@@ -18,14 +20,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The behavior that depends on real threads. */
 @Timeout(60)
@@ -74,6 +82,58 @@ class BlockingProducerTest {
     }
 
     assertThat(((Committed) producer.commitTransaction(transaction)).positions()).hasSize(2_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, 15000", "commit, 15000", "abort, 600000", "close, 600000"})
+  void abortsAKafkaTransactionWhoseSendWaitsForBufferMemory(
+      String concurrentCall, int maxBlockMillis) throws Exception {
+    CountDownLatch writeReceived = new CountDownLatch(1);
+    cluster.holdFilter =
+        message -> {
+          if (message instanceof BrokerMessage.Write) {
+            writeReceived.countDown();
+          }
+          return message instanceof BrokerMessage.Write;
+        };
+    Map<String, Object> properties =
+        Map.ofEntries(
+            Map.entry("bootstrap.servers", address.toString()),
+            Map.entry("transactional.id", "checkout"),
+            Map.entry("buffer.memory", 10_000),
+            Map.entry("linger.ms", 600_000),
+            Map.entry("transaction.timeout.ms", 600_000),
+            Map.entry("max.block.ms", maxBlockMillis));
+    var adapter =
+        new VerdictKafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    try {
+      adapter.initTransactions();
+      adapter.beginTransaction();
+      ProducerRecord<String, String> record = new ProducerRecord<>("orders", "x".repeat(6_000));
+      Future<RecordMetadata> firstSend = adapter.send(record);
+      FutureTask<Future<RecordMetadata>> blockedSend = new FutureTask<>(() -> adapter.send(record));
+      new Thread(blockedSend).start();
+      writeReceived.await();
+
+      switch (concurrentCall) {
+        case "commit" ->
+            assertThatThrownBy(adapter::commitTransaction).isInstanceOf(KafkaException.class);
+        case "abort" -> adapter.abortTransaction();
+        case "close" -> adapter.close(Duration.ZERO);
+        default -> {
+          blockedSend.get();
+          assertThatThrownBy(adapter::commitTransaction).hasMessageContaining("buffer.memory");
+        }
+      }
+
+      assertThatThrownBy(firstSend::get).hasCauseInstanceOf(KafkaException.class);
+      assertThatThrownBy(blockedSend.get()::get).hasCauseInstanceOf(KafkaException.class);
+      assertThat(cluster.getRequests(CommitTransaction.class)).isEmpty();
+    } finally {
+      // Ends a send that is still blocked.
+      network.getLoops().get(0).execute(cluster::deliverHeldRequests);
+      adapter.close(Duration.ZERO);
+    }
   }
 
   @Test

@@ -460,6 +460,29 @@ class TransactionTest extends SimulatedClientFixture {
   }
 
   @Test
+  void restartsTheBufferTimeoutAtEachAcknowledgementAndEndsItWithTheWait() {
+    cluster.holdFilter = message -> message instanceof BrokerMessage.Write;
+    Transaction transaction = producer.beginTransaction();
+    transaction.setBufferTimeout(Duration.ofSeconds(1));
+    for (int partition = 0; partition < 3; partition++) {
+      producer.sendRecord(transaction, createRecord(partition, "a"));
+    }
+    CompletableFuture<Void> flushed = producer.flushForBufferMemory(transaction);
+    for (int count = 0; count < 2; count++) {
+      runForMillis(700);
+      cluster.deliverOldestHeldRequest();
+    }
+    runForMillis(700);
+    assertThat(flushed).isNotDone();
+    cluster.deliverHeldRequests();
+    awaitResult(flushed);
+    runForMillis(2_000);
+
+    assertThat(awaitResult(producer.commitTransactionAsync(transaction)))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
   void sendsLargeOffsetsInFramesThatANodeAccepts() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     for (int partition = 0; partition < 900; partition++) {

@@ -56,6 +56,17 @@ final class PendingSends {
   /** Held while callbacks run. It is taken before this object's monitor. */
   private final Object callbackLock = new Object();
 
+  /**
+   * Orders the sends. A send waits for {@code buffer.memory} with this lock but without the
+   * monitor. It is taken after {@link #callbackLock} and before the monitor.
+   */
+  private final Object sendLock = new Object();
+
+  /**
+   * Incomplete while a send that passed the check of {@link #isSealed} is not in {@link #sends}.
+   */
+  private CompletableFuture<Void> sendBuffered = CompletableFuture.completedFuture(null);
+
   private final Deque<Send> sends = new ArrayDeque<>();
   private volatile boolean isWriteUnacknowledged;
   private int recordCount;
@@ -160,34 +171,56 @@ final class PendingSends {
 
   /**
    * Refuses further records, and leaves the incomplete sends to the transaction's outcome. Returns
-   * false if that was already done.
+   * false if that was already done. If a concurrent send does not end within {@code timeoutMillis},
+   * this aborts the transaction, which therefore never commits without that record.
    */
-  synchronized boolean sealSends() {
-    boolean wasSealed = isSealed;
-    isSealed = true;
-    cancelTimer();
+  boolean sealSends(long timeoutMillis) {
+    boolean wasSealed;
+    CompletableFuture<Void> buffered;
+    synchronized (this) {
+      wasSealed = isSealed;
+      isSealed = true;
+      cancelTimer();
+      buffered = sendBuffered;
+    }
+    awaitCompletion(buffered, timeoutMillis);
+    if (!buffered.isDone()) {
+      // The abort ends the send's wait for buffer.memory.
+      producer.abortTransaction(transaction);
+      buffered.join();
+    }
     return !wasSealed;
   }
 
   /**
-   * Seals the sends, and waits up to {@code timeoutMillis} for the writes of a large transaction,
-   * whose transfer could exhaust the commit's own timeout. The caller must commit next.
+   * Seals the sends, and waits for the writes of a large transaction, whose transfer could exhaust
+   * the commit's own timeout. Both timeouts count from this call. The caller must commit next.
    */
-  void prepareCommit(long timeoutMillis) {
+  void prepareCommit(long sendTimeoutMillis, long writeTimeoutMillis) {
+    long startNanos = System.nanoTime();
+    if (!sealSends(sendTimeoutMillis)) {
+      return;
+    }
     CompletableFuture<Void> written;
     synchronized (this) {
-      if (!sealSends() || payloadBytes < LARGE_TRANSACTION_BYTES) {
+      if (payloadBytes < LARGE_TRANSACTION_BYTES) {
         return;
       }
       written = producer.flushTransactionAsync(transaction);
       isCommitDelayed = true;
     }
+    awaitCompletion(
+        written,
+        writeTimeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  private static void awaitCompletion(CompletableFuture<Void> future, long timeoutMillis) {
     try {
-      written.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      future.get(timeoutMillis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException failure) {
-      // The commit call reports the outcome.
+      // The commit or abort call reports the outcome.
     }
   }
 
@@ -229,18 +262,34 @@ final class PendingSends {
     }
   }
 
-  private synchronized Send bufferRecord(
-      ProducerRecord<byte[], byte[]> record, @Nullable Callback callback) {
+  private Send bufferRecord(ProducerRecord<byte[], byte[]> record, @Nullable Callback callback) {
+    synchronized (sendLock) {
+      CompletableFuture<Void> buffered = admitSend();
+      try {
+        producer.sendRecord(transaction, record);
+        return addSend(record, callback);
+      } finally {
+        buffered.complete(null);
+      }
+    }
+  }
+
+  private synchronized CompletableFuture<Void> admitSend() {
     if (isSealed) {
       throw new IllegalStateException(
           "Transaction " + transaction + " already has a commit or abort call");
     }
-    producer.sendRecord(transaction, record);
+    sendBuffered = new CompletableFuture<>();
+    return sendBuffered;
+  }
+
+  private synchronized Send addSend(
+      ProducerRecord<byte[], byte[]> record, @Nullable Callback callback) {
     Send send = new Send(recordCount++, record, callback, new CompletableFuture<>());
     payloadBytes += estimateEncodedBytes(record);
     sends.add(send);
     lastSend = send;
-    if (flushTimer == null) {
+    if (flushTimer == null && !isSealed) {
       flushTimer = scheduler.schedule(this::writeRecords, lingerMillis, TimeUnit.MILLISECONDS);
     }
     return send;

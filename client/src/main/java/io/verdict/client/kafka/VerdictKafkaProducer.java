@@ -163,6 +163,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     try {
       Transaction transaction = opened.beginTransaction();
       transaction.suspendTimeout();
+      transaction.setBufferTimeout(Duration.ofMillis(maxBlockMillis));
       current =
           new CurrentTransaction(
               transaction,
@@ -222,7 +223,9 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     long startNanos = System.nanoTime();
     CurrentTransaction ending = getCurrentTransaction();
     ending.sends().checkNotInCallback();
-    ending.sends().prepareCommit(maxBlockMillis / 2 - DEFAULT_COMMIT_TIMEOUT_MILLIS);
+    ending
+        .sends()
+        .prepareCommit(maxBlockMillis / 2, maxBlockMillis / 2 - DEFAULT_COMMIT_TIMEOUT_MILLIS);
     FinalOutcome outcome;
     try {
       outcome =
@@ -316,7 +319,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
     CurrentTransaction open = current;
     if (opened != null) {
       if (open != null
-          && open.sends().sealSends()
+          && open.sends().sealSends(/* timeoutMillis= */ 0)
           && opened.abortTransaction(open.transaction()) instanceof Aborted aborted) {
         open.sends().failSends(open.sends().createException(aborted));
       }
@@ -395,7 +398,7 @@ public class VerdictKafkaProducer<K, V> implements Producer<K, V> {
   private CurrentTransaction sealTransaction() {
     CurrentTransaction ending = getCurrentTransaction();
     ending.sends().checkNotInCallback();
-    ending.sends().sealSends();
+    ending.sends().sealSends(/* timeoutMillis= */ 0);
     return ending;
   }
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -280,6 +281,40 @@ class VerdictKafkaProducerTest {
     while (!call.isDone() && blocker.getNumberOfDependents() < waiterCount) {
       Thread.sleep(1);
     }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void commitsTheRecordOfASendThatWaitsAtTheCommitCall() throws Exception {
+    CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
+    nativeProducer =
+        (OutcomeProducer<byte[], byte[]>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {OutcomeProducer.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("sendRecord")) {
+                    memoryReleased.get();
+                  }
+                  return method.invoke(cluster, arguments);
+                });
+    try (var producer = beginTransaction(60_000)) {
+      FutureTask<Future<RecordMetadata>> send = new FutureTask<>(() -> producer.send(RECORD));
+      new Thread(send).start();
+      waitUntilBlocked(send, memoryReleased, 1);
+      FutureTask<Void> commit = new FutureTask<>(producer::commitTransaction, null);
+      Thread committer = new Thread(commit);
+      committer.start();
+      while (!commit.isDone() && committer.getState() == Thread.State.RUNNABLE) {
+        Thread.sleep(1);
+      }
+
+      memoryReleased.complete(null);
+
+      commit.get();
+      assertThat(send.get().get().hasOffset()).isTrue();
+    }
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
   }
 
   @Test
