@@ -80,6 +80,19 @@ class ProducerLivenessTest {
   }
 
   @Test
+  void flushesAShortBacklogOnASlowUplink() {
+    assertFlushesOnASharedUplink(ofMillis(250));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-uplink-large-write-never-completes",
+      withExceptions = AssertionError.class)
+  void flushesALongBacklogOnASlowUplink() {
+    assertFlushesOnASharedUplink(ofSeconds(4));
+  }
+
+  @Test
   void commitsWhilePingsWaitBehindTheWritesToAnotherPartition() {
     clients.waitFor(clients.admin.createTopicAsync("uploads", 3, Map.of()));
     scenario.runFor(ofSeconds(1));
@@ -129,8 +142,21 @@ class ProducerLivenessTest {
     return commits.stream().map(clients::waitFor).toList();
   }
 
-  /** Each copy of the record waits for the earlier ones, on any connection. */
-  private void assertCommitsOnASharedUplink(Duration transferTime) {
+  /** Allows three times the transfer time of four records, and 1 s more. */
+  private void assertFlushesOnASharedUplink(Duration transferTime) {
+    shareUplink(transferTime);
+    Transaction transaction = producer.beginTransaction();
+    for (int count = 0; count < 4; count++) {
+      producer.sendRecord(transaction, new ProducerRecord<>("outcomes", LARGE_VALUE));
+    }
+    CompletableFuture<Void> flushed = producer.flushTransactionAsync(transaction);
+    scenario.runFor(transferTime.multipliedBy(12).plusSeconds(1));
+
+    assertThat(flushed).isCompleted();
+  }
+
+  /** Each copy of a record waits for the earlier ones, on any connection. */
+  private void shareUplink(Duration transferTime) {
     AtomicLong transferEndNanos = new AtomicLong();
     delayLargeMessages(
         () -> {
@@ -138,6 +164,10 @@ class ProducerLivenessTest {
           transferEndNanos.set(Math.max(transferEndNanos.get(), nowNanos) + transferTime.toNanos());
           return transferEndNanos.get() - nowNanos;
         });
+  }
+
+  private void assertCommitsOnASharedUplink(Duration transferTime) {
+    shareUplink(transferTime);
     List<ProducerRecord<String, String>> records =
         List.of(new ProducerRecord<>("outcomes", LARGE_VALUE));
 
