@@ -16,6 +16,8 @@ import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,8 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -310,6 +315,56 @@ class TransactionalOffsetTest {
         .isInstanceOf(Committed.class);
 
     assertThat(fixture.waitForStableOffset()).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "native-buffered-offsets-duplicate-after-static-rejoin",
+      withExceptions = AssertionError.class)
+  @SuppressWarnings("removal") // Only a running consumer offers another way to obtain the metadata.
+  void commitsInputOnceIfAStaticMemberRejoinsDuringANativeTransaction() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    fixture.commitOffset(5);
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Transaction transaction = producer.beginTransaction();
+    List<Long> polledOffsets = new ArrayList<>();
+    for (int pollCount = 0; pollCount < 2; pollCount++) {
+      if (pollCount > 0) {
+        sendStaticHeartbeat(-2);
+      }
+      int memberEpoch = sendStaticHeartbeat(0);
+      var fetched = fixture.fetchOffset(true);
+      if (fetched.errorCode() != UNSTABLE) {
+        polledOffsets.add(fetched.committedOffset());
+        producer.sendOffsetsToTransaction(
+            transaction,
+            Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10 + pollCount)),
+            new ConsumerGroupMetadata(GROUP, memberEpoch, "static", Optional.of("instance")));
+      }
+      fixture.simulator.runFor(Duration.ofMillis(500));
+    }
+
+    Outcome outcome = fixture.awaitResult(producer.commitTransactionAsync(transaction));
+
+    assertThat(outcome instanceof Committed ? polledOffsets : List.<Long>of())
+        .doesNotHaveDuplicates();
+  }
+
+  /** Joins with epoch 0, or leaves with epoch -2. Returns the member's new epoch. */
+  private int sendStaticHeartbeat(int memberEpoch) {
+    var request =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId("static")
+            .setInstanceId("instance")
+            .setMemberEpoch(memberEpoch)
+            .setRebalanceTimeoutMs(60_000)
+            .setSubscribedTopicNames(List.of(TOPIC))
+            .setTopicPartitions(List.of());
+    ConsumerGroupHeartbeatResponseData response =
+        fixture.callCoordinator(request, 1, ConsumerGroupHeartbeatResponseData::errorCode);
+    Errors.forCode(response.errorCode()).maybeThrow();
+    return response.memberEpoch();
   }
 
   /** Sends offset 10 of partition 0 as {@code first}, and then offset 20 as {@code second}. */
