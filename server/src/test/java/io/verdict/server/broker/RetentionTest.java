@@ -19,6 +19,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention, and reads that need more than the in-memory tail. */
 class RetentionTest {
@@ -120,6 +121,28 @@ class RetentionTest {
     fixture.changeLeader(1);
 
     assertThat(fixture.readValues()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("log-start-offset-goes-back: retention's deletions are not replicated")
+  void keepsTheLogStartOffsetAfterAFailoverToAReplicaThatMissedAShortRetention() {
+    BrokerFixture fixture = new BrokerFixture();
+    writeAlternatingOutcomes(fixture, 4);
+    fixture.runForMillis(1_000);
+    fixture.nodes.get(1).losePower();
+    publishTopicSettings(fixture, Map.of("retention.ms", "1000"));
+    fixture.runForMillis(30_000);
+    long startOffset = fixture.getLeader().getLogStartOffset();
+    publishTopicSettings(fixture, Map.of());
+    new ScriptedProducer(fixture, 8, 0).commitValues("retained");
+    fixture.nodes.get(1).startProcess();
+    fixture.registerNode(fixture.nodes.get(1));
+    fixture.runForMillis(30_000);
+
+    fixture.changeLeader(1);
+
+    assertThat(fixture.getLeader().getLogStartOffset()).isEqualTo(startOffset).isPositive();
+    assertThat(fixture.readValues()).containsExactly("retained");
   }
 
   @Test
@@ -274,6 +297,13 @@ class RetentionTest {
             new EpochOffset(1, 2),
             new EpochOffset(3, 3),
             new EpochOffset(4, 3));
+  }
+
+  private static void publishTopicSettings(BrokerFixture fixture, Map<String, String> settings) {
+    fixture.publishChanges(
+        new MetadataDelta.SetTopic(
+            new TopicMetadata(
+                BrokerFixture.TOPIC_ID, "orders", new int[] {BrokerFixture.GROUP_ID}, settings)));
   }
 
   private static TimestampOffset findOffset(BrokerFixture fixture, long timestamp) {
