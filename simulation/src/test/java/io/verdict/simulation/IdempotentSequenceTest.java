@@ -54,6 +54,38 @@ class IdempotentSequenceTest {
         .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
+  /** librdkafka can send a batch to a new leader before it has requeued the preceding one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void gapInTheFirstBatchOnAConnectionIsRetriable(int missingSequence) {
+    SimulatedNode previous = getLeader();
+    if (missingSequence > 0) {
+      assertThat(sendBatch(previous, 0)).isEqualTo(Errors.NONE);
+    }
+    previous.killProcess();
+    SimulatedNode leader = awaitSuccessor(previous);
+
+    assertThat(sendBatch(leader, missingSequence + 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(leader, missingSequence)).isEqualTo(Errors.NONE);
+    assertThat(sendBatch(leader, missingSequence + 1)).isEqualTo(Errors.NONE);
+    assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(missingSequence + 2);
+  }
+
+  @Test
+  void gapIsReportedOnlyIfTheClientResendsFromTheSameBatch() {
+    assertThat(sendBatch(getLeader(), 3)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(getLeader(), 2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(getLeader(), 3)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(getLeader(), 2)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void javaClientGetsAGapAtOnce() {
+    client = new BlockingKafkaClient(scenario, /* isJava= */ true, "java");
+
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
   @ParameterizedTest
   @CsvSource({"5, 1", "6, 0"})
   void unknownProducerDoesNotOvertakeItsRefusedBatch(long unknownId, int sequence) {

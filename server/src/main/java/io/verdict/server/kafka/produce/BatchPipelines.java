@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client resends from its oldest unacknowledged batch. So a sequence that does not advance
  * starts a new pipeline, and a real gap is reported after one retry.
+ *
+ * <p>librdkafka can send a batch to a new leader before it has requeued the preceding one. So a gap
+ * in its pipeline's first batch is real only if the client has resent from that very batch.
  */
 final class BatchPipelines implements ConnectionAttachment {
   private static final int MAX_PIPELINE_COUNT = 10_000;
@@ -31,17 +34,25 @@ final class BatchPipelines implements ConnectionAttachment {
 
   private record PipelineKey(long producerId, PartitionKey partition) {}
 
+  /** The first batch whose gap got a retriable error. A pipeline's batches share one instance. */
+  private static final class RetriedGap {
+    private @Nullable BatchSequence sequence;
+  }
+
   /** A batch of an idempotent or transactional producer. */
   final class Batch {
     private final PipelineKey key;
     private final BatchSequence sequence;
+    private final boolean mayOvertakeOtherConnection;
+    private RetriedGap retriedGap = new RetriedGap();
     private @Nullable Batch predecessor;
     private boolean isInDoubt = true;
     private boolean isStored;
 
-    private Batch(PipelineKey key, BatchSequence sequence) {
+    private Batch(PipelineKey key, BatchSequence sequence, boolean mayOvertakeOtherConnection) {
       this.key = key;
       this.sequence = sequence;
+      this.mayOvertakeOtherConnection = mayOvertakeOtherConnection;
     }
 
     boolean hasPredecessorInDoubt() {
@@ -52,7 +63,15 @@ final class BatchPipelines implements ConnectionAttachment {
      * Returns whether a gap may be due to a predecessor that was in doubt at this batch's arrival.
      */
     boolean mayHaveOvertakenPredecessor() {
-      return predecessor != null && (predecessor.isInDoubt || predecessor.isStored);
+      return predecessor != null
+          ? predecessor.isInDoubt || predecessor.isStored
+          : mayOvertakeOtherConnection && !sequence.equals(retriedGap.sequence);
+    }
+
+    void recordRetriableGap() {
+      if (retriedGap.sequence == null || predecessor == null) {
+        retriedGap.sequence = sequence;
+      }
     }
 
     void recordResult(Errors error) {
@@ -74,15 +93,24 @@ final class BatchPipelines implements ConnectionAttachment {
   }
 
   /** Returns null for a batch that has no sequence, or whose topic cannot exist. */
-  @Nullable Batch addBatch(PartitionKey partition, byte[] records) {
+  @Nullable Batch addBatch(
+      PartitionKey partition, byte[] records, boolean mayOvertakeOtherConnection) {
     BatchSequence sequence = BatchSequence.fromBatch(records);
     if (sequence == null || partition.topicName().length() > MAX_TOPIC_NAME_LENGTH) {
       return null;
     }
-    Batch batch = new Batch(new PipelineKey(sequence.producerId(), partition), sequence);
+    Batch batch =
+        new Batch(
+            new PipelineKey(sequence.producerId(), partition),
+            sequence,
+            mayOvertakeOtherConnection);
     Batch previous = lastBatches.put(batch.key, batch);
     if (previous != null && sequence.isAfter(previous.sequence)) {
       batch.predecessor = previous;
+    }
+    if (previous != null
+        && (batch.predecessor != null || sequence.equals(previous.retriedGap.sequence))) {
+      batch.retriedGap = previous.retriedGap;
     }
     return batch;
   }

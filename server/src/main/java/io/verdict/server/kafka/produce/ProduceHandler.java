@@ -113,7 +113,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         PartitionKey key = new PartitionKey(topic.name(), topic.topicId(), partition.index());
         int groupId = key.findGroupId(loop.getMetadata());
         byte[] batch = copyBatch(partition);
-        BatchPipelines.Batch pipelined = pipelines.addBatch(key, batch);
+        // In a transaction, a reported gap causes an abort instead of duplicates.
+        BatchPipelines.Batch pipelined =
+            pipelines.addBatch(
+                key,
+                batch,
+                /* mayOvertakeOtherConnection= */ connection.isLibrdkafka()
+                    && !RecordBatches.isTransactional(batch));
         Consumer<Result> callback =
             pending.addPart(
                 result ->
@@ -174,10 +180,11 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     if (batch == null) {
       return result;
     }
-    Result answer =
-        result.isGap() && batch.mayHaveOvertakenPredecessor()
-            ? new Result(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch must be retried first")
-            : result;
+    Result answer = result;
+    if (result.isGap() && batch.mayHaveOvertakenPredecessor()) {
+      batch.recordRetriableGap();
+      answer = new Result(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch must be retried first");
+    }
     batch.recordResult(answer.error());
     return answer;
   }
