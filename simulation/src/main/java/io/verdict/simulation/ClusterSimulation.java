@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -250,28 +251,38 @@ public final class ClusterSimulation {
    */
   void waitUntilConverged() {
     long deadlineNanos = context.getNowNanos() + READ_TIMEOUT.toNanos();
-    Map<Integer, Long> sampledIndexes = new TreeMap<>();
+    NavigableMap<Long, Map<Integer, Long>> samplesByNanos = new TreeMap<>();
     BooleanSupplier isRestored =
         () -> {
           if (hasConverged()) {
             return true;
           }
-          long remainingNanos = deadlineNanos - context.getNowNanos();
-          if (remainingNanos >= MAX_COMPACTION_LAG.toNanos()) {
-            sampleAppliedIndexes(sampledIndexes);
-          }
-          return remainingNanos <= 0
+          sampleAppliedIndexes(samplesByNanos);
+          return context.getNowNanos() >= deadlineNanos
               && cluster.isFullyReplicated()
               && cluster.getGroupIds().stream()
                   .allMatch(
                       groupId ->
                           hasEqualAppliedIndexes(groupId)
-                              || (isCompacting(groupId)
-                                  && getAppliedIndexes(groupId).getMin()
-                                      >= sampledIndexes.getOrDefault(groupId, Long.MAX_VALUE)));
+                              || (isCompacting(groupId) && isWithinLag(groupId, samplesByNanos)));
         };
     context.waitUntil("all replicas are restored", READ_TIMEOUT, isRestored);
-    context.waitUntil("all compaction passes have ended", COMPACTION_TIMEOUT, this::hasConverged);
+    context.waitUntil(
+        "all compaction passes have ended",
+        COMPACTION_TIMEOUT,
+        () -> {
+          if (hasConverged()) {
+            return true;
+          }
+          sampleAppliedIndexes(samplesByNanos);
+          for (int groupId : cluster.getGroupIds()) {
+            if (!hasEqualAppliedIndexes(groupId) && !isWithinLag(groupId, samplesByNanos)) {
+              throw new AssertionError(
+                  "A replica of groupId=%d lags by over %s".formatted(groupId, MAX_COMPACTION_LAG));
+            }
+          }
+          return false;
+        });
   }
 
   /** Returns whether every replica votes and has applied what its leader has. */
@@ -286,7 +297,17 @@ public final class ClusterSimulation {
     return indexes.getMin() == indexes.getMax();
   }
 
-  private void sampleAppliedIndexes(Map<Integer, Long> maxIndexesByGroupId) {
+  /** Returns whether every replica has applied what any had {@link #MAX_COMPACTION_LAG} ago. */
+  private boolean isWithinLag(int groupId, NavigableMap<Long, Map<Integer, Long>> samplesByNanos) {
+    var sample = samplesByNanos.floorEntry(context.getNowNanos() - MAX_COMPACTION_LAG.toNanos());
+    return sample != null
+        && getAppliedIndexes(groupId).getMin()
+            >= sample.getValue().getOrDefault(groupId, Long.MAX_VALUE);
+  }
+
+  private void sampleAppliedIndexes(Map<Long, Map<Integer, Long>> samplesByNanos) {
+    Map<Integer, Long> maxIndexesByGroupId = new TreeMap<>();
+    samplesByNanos.put(context.getNowNanos(), maxIndexesByGroupId);
     for (int groupId : cluster.getGroupIds()) {
       maxIndexesByGroupId.put(groupId, getAppliedIndexes(groupId).getMax());
     }

@@ -33,7 +33,7 @@ class ConvergenceCheckTest {
   private final Scenario scenario = Scenario.startCluster(createPlan());
   private final OutcomeClients clients = new OutcomeClients(scenario);
   private int groupId;
-  private boolean dropsAppendsToSlowFollower;
+  private long stallStartNanos = Long.MAX_VALUE;
 
   @Test
   void acceptsFollowersThatTrailARunningPass() {
@@ -50,11 +50,20 @@ class ConvergenceCheckTest {
   @Test
   void rejectsAFollowerThatStallsDuringAPass() {
     startPass(/* chunkCount= */ 2_100);
-    dropsAppendsToSlowFollower = true;
+    stallStartNanos = scenario.context.getNowNanos();
 
     assertThatThrownBy(scenario.simulation::waitUntilConverged)
         .hasMessageContaining("all replicas are restored");
     assertThat(scenario.simulation.isCompacting(groupId)).isTrue();
+  }
+
+  @Test
+  void rejectsAFollowerThatStallsDirectlyBeforeTheFirstDeadline() {
+    startPass(/* chunkCount= */ 2_100);
+    stallStartNanos = scenario.context.getNowNanos() + Duration.ofMillis(24_300).toNanos();
+
+    assertThatThrownBy(scenario.simulation::waitUntilConverged)
+        .hasMessageContaining("lags by over");
   }
 
   @Test
@@ -107,7 +116,7 @@ class ConvergenceCheckTest {
           if (!target.equals(slowFollower.getHost())) {
             return APPEND_DELAY.toNanos();
           }
-          return dropsAppendsToSlowFollower
+          return scenario.context.getNowNanos() >= stallStartNanos
               ? SimulatedNetwork.Interceptor.DROP
               : 3 * APPEND_DELAY.toNanos();
         });
