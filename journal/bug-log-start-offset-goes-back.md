@@ -15,6 +15,6 @@
 
 A complete fix must let a leader report only a committed start offset, although replicas without a quorum or without disk space must still delete. It must also measure a segment's age from its last write.
 
-**Remedy.** DeleteRecords is a log entry, so every later leader has it.
+**Remedy.** DeleteRecords is a log entry, so every later leader has it. With it instead of the setting, the tester's case keeps its start offset.
 
 **Test.** `RetentionTest.keepsTheLogStartOffsetAfterAFailoverToAReplicaThatMissedAShortRetention`, expected to fail.
