@@ -25,7 +25,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Runs {@code verdict recover} while a learner has copied part of a partition. */
+/** Runs {@code verdict recover} while a partition moves, or a learner copies it. */
 class LearnerRecoveryTest {
   private static final int RECORD_COUNT = 4;
 
@@ -67,6 +67,36 @@ class LearnerRecoveryTest {
     completeRecovery();
 
     assertThat(countRecords()).isEqualTo(1);
+  }
+
+  @Test
+  void waitsForUnreachableVotersThatTheSurvivorDoesNotKnow() {
+    List<SimulatedNode> hosts = createTopic(3, "delete");
+    SimulatedNode outdatedVoter = hosts.get(2);
+    List<SimulatedNode> newVoters =
+        scenario.cluster.brokers.stream().filter(node -> !hosts.contains(node)).limit(2).toList();
+    outdatedVoter.killProcess();
+    int[] targetIds = {
+      newVoters.get(0).getNodeId(), newVoters.get(1).getNodeId(), outdatedVoter.getNodeId()
+    };
+    scenario.performOperation(new ReassignPartition("table", 0, targetIds));
+    for (SimulatedNode formerVoter : hosts.subList(0, 2)) {
+      scenario.runFor(Duration.ofSeconds(20));
+      formerVoter.killProcess();
+    }
+    scenario.runFor(Duration.ofSeconds(20));
+    commitRecords(RECORD_COUNT);
+    newVoters.forEach(SimulatedNode::killProcess);
+    replaceDisks(hosts.subList(0, 2));
+    outdatedVoter.startProcess();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(this::recoverCluster)
+        .hasMessageContaining("wait for nodes [%d, %d]", targetIds[0], targetIds[1]);
+    newVoters.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT);
   }
 
   @Test
