@@ -46,6 +46,10 @@ import org.jspecify.annotations.Nullable;
  *       application that seeks and never fetches offsets.
  * </ul>
  *
+ * <p>A native client sends its offsets only with the commit, so a fetch does not wait for them. A
+ * static member that leaves returns with the same epoch, and may then poll its open transaction's
+ * input again. So its first native transaction afterwards is refused.
+ *
  * <p>Only the second rule applies to a {@link ClassicMembership}, whose fetches never count. A
  * rejoin reaches the next coordinator in the session checkpoint, until an assignment record carries
  * it.
@@ -193,6 +197,10 @@ final class PartitionOwnership {
       trackDeparture(key, isJavaClient);
       return result;
     }
+    Rejoin rejoin = rejoins.get(key);
+    if (rejoin != null && request.rebalanceTimeoutMs() > 0) {
+      rejoin.pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(request.rebalanceTimeoutMs());
+    }
     return updateStaleInputTag(key, result);
   }
 
@@ -237,7 +245,8 @@ final class PartitionOwnership {
    *
    * @throws org.apache.kafka.common.errors.IllegalGenerationException if the transaction must abort
    */
-  void validateCommit(TransactionId transactionId, TxnOffsetCommitRequestData request) {
+  void validateCommit(
+      TransactionId transactionId, TxnOffsetCommitRequestData request, boolean isNative) {
     MemberKey key = new MemberKey(request.groupId(), request.memberId());
     if (!members.containsKey(key) && !rejoins.containsKey(key)) {
       return;
@@ -249,6 +258,13 @@ final class PartitionOwnership {
             new PartitionKey(topic.topicId(), partition.partitionIndex()),
             partition.committedOffset());
       }
+    }
+    Rejoin rejoin = rejoins.get(key);
+    if (isNative
+        && request.groupInstanceId() != null
+        && rejoin != null
+        && rejoin.mayHaveBufferedOffsets) {
+      rejoin.refuseBufferedOffsets(transactionId, clock.getMonotonicNanos());
     }
     if ((members.containsKey(key) && !getOwnedPartitions(key).containsAll(offsets.keySet()))
         || !admitAfterRejoin(key, transactionId, offsets)) {
@@ -281,7 +297,7 @@ final class PartitionOwnership {
     Rejoin rejoin = rejoins.get(key);
     if (!isJavaClient) {
       rejoins.remove(key);
-    } else if (rejoin == null || rejoin.refusedTransactionId == null) {
+    } else if (rejoin == null || !rejoin.isResubscribingAfterRefusal(clock.getMonotonicNanos())) {
       startRejoin(key, Kind.DEPARTED, CHECKPOINT_RETENTION_NANOS);
     } else {
       // Resubscribing rewinds every partition, and must not cause another refusal.

@@ -109,6 +109,7 @@ final class TransactionalOffsetHandler {
         data,
         new OffsetTransaction(id, producer.getTimeoutMillis(), /* watchesProducer= */ false),
         request.isValidTransactionTimeout(producer.timeoutSeconds()),
+        /* isNative= */ false,
         precondition,
         response -> {
           // Protocol V1 registers its transaction in AddOffsetsToTxn.
@@ -203,6 +204,7 @@ final class TransactionalOffsetHandler {
             loop.getContext().cluster().getMetadata().getClusterVersion() >= Versions.V3),
         request.timeoutMillis() >= 0
             && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
+        /* isNative= */ true,
         coordinator -> {},
         sink);
   }
@@ -212,6 +214,7 @@ final class TransactionalOffsetHandler {
       TxnOffsetCommitRequestData data,
       OffsetTransaction transaction,
       boolean isValidTimeout,
+      boolean isNative,
       Consumer<PartitionCoordinator> precondition,
       Consumer<TxnOffsetCommitResponseData> sink) {
     RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
@@ -247,7 +250,7 @@ final class TransactionalOffsetHandler {
                 groups -> {
                   precondition.accept(coordinator);
                   var commit = groups.commitTransactionalOffset(client, data);
-                  coordinator.getOwnership().validateCommit(transaction.id(), data);
+                  coordinator.getOwnership().validateCommit(transaction.id(), data, isNative);
                   return commit;
                 },
                 result));

@@ -16,7 +16,6 @@ import io.verdict.server.group.GroupFixture.KafkaTransaction;
 import io.verdict.server.group.GroupFixture.Member;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,12 +33,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
+  private static final Duration STATIC_POLL_INTERVAL = Duration.ofSeconds(3);
 
   private final GroupFixture fixture = new GroupFixture();
+  private int staticMemberEpoch;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -318,36 +318,70 @@ class TransactionalOffsetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "native-buffered-offsets-duplicate-after-static-rejoin",
-      withExceptions = AssertionError.class)
-  @SuppressWarnings("removal") // Only a running consumer offers another way to obtain the metadata.
   void commitsInputOnceIfAStaticMemberRejoinsDuringANativeTransaction() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+
+    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+
+    assertThat(fixture.waitForStableOffset()).isEqualTo(5);
+    assertThat(commitAfterOnePoll(producer)).isInstanceOf(Committed.class);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void refusesTheRetryIfTheStaticMemberExceedsItsPollIntervalAgain() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+
+    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+  }
+
+  @Test
+  void admitsAStaticMemberThatResubscribesAfterItsRefusal() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+
+    rejoinStaticMember();
+
+    assertThat(commitAfterOnePoll(producer)).isInstanceOf(Committed.class);
+  }
+
+  private VerdictProducer<String, String> openProducerOfStaticMember() {
     fixture.clientSoftwareName = "apache-kafka-java";
     fixture.commitOffset(5);
-    VerdictProducer<String, String> producer = openNativeProducer();
+    staticMemberEpoch = sendStaticHeartbeat(0);
+    return openNativeProducer();
+  }
+
+  /** Both polls of the transaction start at the group's offset, so their input overlaps. */
+  private Outcome commitAcrossARejoin(VerdictProducer<String, String> producer) {
     Transaction transaction = producer.beginTransaction();
-    List<Long> polledOffsets = new ArrayList<>();
-    for (int pollCount = 0; pollCount < 2; pollCount++) {
-      if (pollCount > 0) {
-        sendStaticHeartbeat(-2);
-      }
-      int memberEpoch = sendStaticHeartbeat(0);
-      var fetched = fixture.fetchOffset(true);
-      if (fetched.errorCode() != UNSTABLE) {
-        polledOffsets.add(fetched.committedOffset());
-        producer.sendOffsetsToTransaction(
-            transaction,
-            Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(10 + pollCount)),
-            new ConsumerGroupMetadata(GROUP, memberEpoch, "static", Optional.of("instance")));
-      }
-      fixture.simulator.runFor(Duration.ofMillis(500));
-    }
+    sendStaticOffset(producer, transaction, 10);
+    fixture.simulator.runFor(STATIC_POLL_INTERVAL);
+    rejoinStaticMember();
+    assertThat(fixture.fetchOffset(true).committedOffset()).isEqualTo(5);
+    sendStaticOffset(producer, transaction, 11);
+    return fixture.awaitResult(producer.commitTransactionAsync(transaction));
+  }
 
-    Outcome outcome = fixture.awaitResult(producer.commitTransactionAsync(transaction));
+  private Outcome commitAfterOnePoll(VerdictProducer<String, String> producer) {
+    Transaction transaction = producer.beginTransaction();
+    sendStaticOffset(producer, transaction, 10);
+    return fixture.awaitResult(producer.commitTransactionAsync(transaction));
+  }
 
-    assertThat(outcome instanceof Committed ? polledOffsets : List.<Long>of())
-        .doesNotHaveDuplicates();
+  @SuppressWarnings("removal") // Only a running consumer offers another way to obtain the metadata.
+  private void sendStaticOffset(
+      VerdictProducer<String, String> producer, Transaction transaction, long offset) {
+    producer.sendOffsetsToTransaction(
+        transaction,
+        Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)),
+        new ConsumerGroupMetadata(GROUP, staticMemberEpoch, "static", Optional.of("instance")));
+  }
+
+  private void rejoinStaticMember() {
+    sendStaticHeartbeat(-2);
+    assertThat(sendStaticHeartbeat(0)).isEqualTo(staticMemberEpoch);
   }
 
   /** Joins with epoch 0, or leaves with epoch -2. Returns the member's new epoch. */
@@ -358,7 +392,7 @@ class TransactionalOffsetTest {
             .setMemberId("static")
             .setInstanceId("instance")
             .setMemberEpoch(memberEpoch)
-            .setRebalanceTimeoutMs(60_000)
+            .setRebalanceTimeoutMs((int) STATIC_POLL_INTERVAL.toMillis())
             .setSubscribedTopicNames(List.of(TOPIC))
             .setTopicPartitions(List.of());
     ConsumerGroupHeartbeatResponseData response =
