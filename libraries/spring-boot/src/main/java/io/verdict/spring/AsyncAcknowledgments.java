@@ -11,6 +11,7 @@ import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -20,6 +21,7 @@ import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.core.log.LogAccessor;
 import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DelegatingMessageListener;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
@@ -73,6 +75,11 @@ final class AsyncAcknowledgments {
         if (state != null && consumer.equals(readField(state, "consumer"))) {
           synchronized (state) {
             firstOffsets.forEach((partition, offset) -> discardOffsets(state, partition, offset));
+            // A batch's acknowledgment also covers the offsets that an interceptor removed.
+            if (records instanceof ConsumerRecords<?, ?> batch
+                && readField(state, "offsetsInThisBatch") instanceof Map<?, ?> pendingOffsets) {
+              batch.partitions().forEach(pendingOffsets::remove);
+            }
           }
         }
       }
@@ -108,12 +115,18 @@ final class AsyncAcknowledgments {
         : List.of(container);
   }
 
+  /**
+   * With a manual {@code AckMode}, any listener can acknowledge after its transaction's rollback.
+   */
   static boolean usesAsyncAcks(ContainerProperties properties) {
-    return properties.isAsyncAcks() || returnsFuture(properties.getMessageListener());
+    return properties.isAsyncAcks()
+        || properties.getAckMode() == AckMode.MANUAL
+        || properties.getAckMode() == AckMode.MANUAL_IMMEDIATE
+        || returnsFuture(properties.getMessageListener());
   }
 
   /** Behind another adapter, a future acknowledges even if the container does not await it. */
-  private static boolean returnsFuture(@Nullable Object listener) {
+  static boolean returnsFuture(@Nullable Object listener) {
     return (listener instanceof AsyncRepliesAware aware && aware.isAsyncReplies())
         || (listener instanceof DelegatingMessageListener<?> adapter
             && returnsFuture(adapter.getDelegate()));

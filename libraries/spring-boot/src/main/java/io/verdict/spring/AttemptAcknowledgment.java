@@ -19,9 +19,14 @@ final class AttemptAcknowledgment implements Acknowledgment {
   private static final ThreadLocal<Set<AttemptAcknowledgment>> ATTEMPTS =
       ThreadLocal.withInitial(() -> Collections.newSetFromMap(new WeakHashMap<>()));
 
+  private static final ThreadLocal<@Nullable AttemptAcknowledgment> LATEST_ATTEMPT =
+      new ThreadLocal<>();
+
   private final Iterable<? extends ConsumerRecord<?, ?>> records;
   private final Acknowledgment delegate;
   private boolean isSuperseded;
+  private boolean isDeferring;
+  private boolean hasDeferredAcknowledgment;
 
   private AttemptAcknowledgment(
       Iterable<? extends ConsumerRecord<?, ?>> records, Acknowledgment delegate) {
@@ -40,7 +45,32 @@ final class AttemptAcknowledgment implements Acknowledgment {
     }
     var attempt = new AttemptAcknowledgment(recordList, acknowledgment);
     ATTEMPTS.get().add(attempt);
+    LATEST_ATTEMPT.set(attempt);
     return attempt;
+  }
+
+  /** Defers the acknowledgment of this thread's latest call until {@link #endDeferral}. */
+  static void beginDeferral() {
+    AttemptAcknowledgment attempt = LATEST_ATTEMPT.get();
+    if (attempt != null) {
+      attempt.setDeferring(true);
+    }
+  }
+
+  /** Applies a deferred acknowledgment, unless its call is superseded. */
+  static void endDeferral() {
+    AttemptAcknowledgment attempt = LATEST_ATTEMPT.get();
+    LATEST_ATTEMPT.remove();
+    if (attempt != null) {
+      attempt.setDeferring(false);
+    }
+  }
+
+  private synchronized void setDeferring(boolean isDeferring) {
+    this.isDeferring = isDeferring;
+    if (hasDeferredAcknowledgment) {
+      acknowledge();
+    }
   }
 
   /**
@@ -63,7 +93,8 @@ final class AttemptAcknowledgment implements Acknowledgment {
 
   @Override
   public synchronized void acknowledge() {
-    if (!isSuperseded) {
+    hasDeferredAcknowledgment = isDeferring;
+    if (!isSuperseded && !isDeferring) {
       delegate.acknowledge();
     }
   }

@@ -5,13 +5,16 @@ import static io.verdict.spring.AttemptAcknowledgment.beginAttempt;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.aopalliance.aop.Advice;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.kafka.listener.AcknowledgingConsumerAwareMessageListener;
@@ -21,8 +24,9 @@ import org.springframework.kafka.listener.ConsumerSeekAware;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.DelegatingMessageListener;
 import org.springframework.kafka.listener.GenericMessageListener;
+import org.springframework.kafka.listener.ListenerType;
+import org.springframework.kafka.listener.ListenerUtils;
 import org.springframework.kafka.listener.MessageListener;
-import org.springframework.kafka.listener.adapter.AbstractDelegatingMessageListenerAdapter;
 import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
 import org.springframework.kafka.listener.adapter.KafkaBackoffAwareMessageListenerAdapter;
 import org.springframework.kafka.retrytopic.ListenerContainerFactoryConfigurer;
@@ -55,9 +59,15 @@ final class AttemptListeners {
         && !AopUtils.isAopProxy(adapter)) {
       properties.setMessageListener(new RetryTopicListener<>(adapter));
     } else if (listener instanceof BatchMessageListener<?, ?> batchListener) {
-      properties.setMessageListener(new BatchListener<>(batchListener));
+      properties.setMessageListener(
+          listener instanceof ConsumerSeekAware
+              ? new SeekAwareBatchListener<>(batchListener)
+              : new BatchListener<>(batchListener));
     } else if (listener instanceof MessageListener<?, ?> recordListener) {
-      properties.setMessageListener(new RecordListener<>(recordListener));
+      properties.setMessageListener(
+          listener instanceof ConsumerSeekAware
+              ? new SeekAwareRecordListener<>(recordListener)
+              : new RecordListener<>(recordListener));
     }
   }
 
@@ -92,10 +102,18 @@ final class AttemptListeners {
   }
 
   private abstract static class AttemptListener<T, L extends GenericMessageListener<T>>
-      extends AbstractDelegatingMessageListenerAdapter<L>
-      implements GenericMessageListener<T>, AsyncRepliesAware {
+      implements DelegatingMessageListener<L>, GenericMessageListener<T>, AsyncRepliesAware {
+    final L delegate;
+    private final ListenerType delegateType;
+
     AttemptListener(L delegate) {
-      super(delegate);
+      this.delegate = delegate;
+      delegateType = ListenerUtils.determineListenerType(delegate);
+    }
+
+    @Override
+    public L getDelegate() {
+      return delegate;
     }
 
     final void invokeDelegate(
@@ -127,23 +145,61 @@ final class AttemptListeners {
     public boolean isAsyncReplies() {
       return delegate instanceof AsyncRepliesAware listener && listener.isAsyncReplies();
     }
+  }
 
+  /**
+   * Only for a delegate that is {@link ConsumerSeekAware}: the container then calls {@code
+   * position} at each assignment, which can block on an offline partition.
+   */
+  private interface SeekAwareWrapper<L> extends ConsumerSeekAware, DelegatingMessageListener<L> {
     @Override
-    public void onFirstPoll() {
-      if (delegate instanceof ConsumerSeekAware listener) {
-        listener.onFirstPoll();
-      }
+    default void registerSeekCallback(ConsumerSeekCallback callback) {
+      ((ConsumerSeekAware) getDelegate()).registerSeekCallback(callback);
     }
 
     @Override
-    public void unregisterSeekCallback() {
-      if (delegate instanceof ConsumerSeekAware listener) {
-        listener.unregisterSeekCallback();
-      }
+    default void onPartitionsAssigned(
+        Map<TopicPartition, Long> assignments, ConsumerSeekCallback callback) {
+      ((ConsumerSeekAware) getDelegate()).onPartitionsAssigned(assignments, callback);
+    }
+
+    @Override
+    default void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      ((ConsumerSeekAware) getDelegate()).onPartitionsRevoked(partitions);
+    }
+
+    @Override
+    default void onIdleContainer(
+        Map<TopicPartition, Long> assignments, ConsumerSeekCallback callback) {
+      ((ConsumerSeekAware) getDelegate()).onIdleContainer(assignments, callback);
+    }
+
+    @Override
+    default void onFirstPoll() {
+      ((ConsumerSeekAware) getDelegate()).onFirstPoll();
+    }
+
+    @Override
+    default void unregisterSeekCallback() {
+      ((ConsumerSeekAware) getDelegate()).unregisterSeekCallback();
     }
   }
 
-  private static final class RecordListener<K, V>
+  private static final class SeekAwareRecordListener<K, V> extends RecordListener<K, V>
+      implements SeekAwareWrapper<MessageListener<K, V>> {
+    SeekAwareRecordListener(MessageListener<K, V> delegate) {
+      super(delegate);
+    }
+  }
+
+  private static final class SeekAwareBatchListener<K, V> extends BatchListener<K, V>
+      implements SeekAwareWrapper<BatchMessageListener<K, V>> {
+    SeekAwareBatchListener(BatchMessageListener<K, V> delegate) {
+      super(delegate);
+    }
+  }
+
+  private static class RecordListener<K, V>
       extends AttemptListener<ConsumerRecord<K, V>, MessageListener<K, V>>
       implements AcknowledgingConsumerAwareMessageListener<K, V> {
     RecordListener(MessageListener<K, V> delegate) {
@@ -159,7 +215,7 @@ final class AttemptListeners {
     }
   }
 
-  private static final class BatchListener<K, V>
+  private static class BatchListener<K, V>
       extends AttemptListener<List<ConsumerRecord<K, V>>, BatchMessageListener<K, V>>
       implements BatchAcknowledgingConsumerAwareMessageListener<K, V> {
     BatchListener(BatchMessageListener<K, V> delegate) {

@@ -4,6 +4,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
@@ -62,11 +63,43 @@ final class ListenerCall {
 
   /** Resets the state before each batch. */
   static <K, V> void trackBatches(AbstractMessageListenerContainer<K, V> container) {
-    BatchInterceptor<K, V> tracker =
+    addBatchInterceptor(
+        container,
         (records, consumer) -> {
           CURRENT.remove();
           return records;
-        };
+        });
+  }
+
+  /**
+   * After a batch listener returns, its container commits acknowledged offsets through the
+   * consumer, before the transaction ends. Defers the call's acknowledgment until after the commit
+   * or rollback.
+   */
+  static <K, V> void deferBatchAcknowledgments(AbstractMessageListenerContainer<K, V> container) {
+    addBatchInterceptor(
+        container,
+        new BatchInterceptor<K, V>() {
+          @Override
+          public ConsumerRecords<K, V> intercept(
+              ConsumerRecords<K, V> records, Consumer<K, V> consumer) {
+            return records;
+          }
+
+          @Override
+          public void success(ConsumerRecords<K, V> records, Consumer<K, V> consumer) {
+            AttemptAcknowledgment.beginDeferral();
+          }
+
+          @Override
+          public void clearThreadState(Consumer<?, ?> consumer) {
+            AttemptAcknowledgment.endDeferral();
+          }
+        });
+  }
+
+  private static <K, V> void addBatchInterceptor(
+      AbstractMessageListenerContainer<K, V> container, BatchInterceptor<K, V> tracker) {
     @SuppressWarnings("unchecked")
     var existing =
         (BatchInterceptor<K, V>)

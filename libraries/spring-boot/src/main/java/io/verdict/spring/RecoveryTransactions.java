@@ -36,6 +36,18 @@ final class RecoveryTransactions {
     if (manager == null || !isRollbackOnly(manager) || !skipsRecoveredRecord(container)) {
       return handler.getAsBoolean();
     }
+    return runInNewTransaction(manager, record, consumer, container, handler);
+  }
+
+  /**
+   * Commits the offset of {@code record} with the output of {@code handler}, if that returns true.
+   */
+  static boolean runInNewTransaction(
+      KafkaAwareTransactionManager<?, ?> manager,
+      ConsumerRecord<?, ?> record,
+      Consumer<?, ?> consumer,
+      MessageListenerContainer container,
+      BooleanSupplier handler) {
     TransactionTemplate template = new TransactionTemplate(manager);
     template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
     boolean isRecovered =

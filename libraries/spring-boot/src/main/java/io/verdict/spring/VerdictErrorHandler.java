@@ -11,8 +11,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.BatchMessageListener;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.FailedBatchProcessor;
 import org.springframework.kafka.listener.MessageListenerContainer;
@@ -40,7 +42,15 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
    * that acknowledges asynchronously. Idempotent.
    */
   public static void installHandler(AbstractMessageListenerContainer<?, ?> container) {
-    AttemptListeners.wrapListener(container.getContainerProperties());
+    ContainerProperties properties = container.getContainerProperties();
+    AttemptListeners.wrapListener(properties);
+    // MANUAL_IMMEDIATE sends an acknowledgment to the transaction, not through the consumer.
+    if (isTransactional(container)
+        && properties.getMessageListener() instanceof BatchMessageListener
+        && properties.getAckMode() != AckMode.MANUAL_IMMEDIATE
+        && AsyncAcknowledgments.usesAsyncAcks(properties)) {
+      ListenerCall.deferBatchAcknowledgments(container);
+    }
     CommonErrorHandler handler = container.getCommonErrorHandler();
     if (handler == null && !isTransactional(container)) {
       handler = new DefaultErrorHandler(); // As the container would choose when it starts.
@@ -65,6 +75,9 @@ public final class VerdictErrorHandler implements CommonErrorHandler {
       return true;
     }
     if (isClusterFailure(failure)) {
+      if (!AsyncAcknowledgments.isHandlingFailedFuture()) {
+        AsyncAcknowledgments.discardRecords(List.of(record), consumer, container);
+      }
       ClusterFailures.awaitBackoff(container);
       return false;
     }

@@ -17,6 +17,8 @@ import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.listener.AcknowledgingMessageListener;
+import org.springframework.kafka.listener.BatchMessageListener;
+import org.springframework.kafka.listener.ConsumerSeekAware;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.MessageListener;
 import org.springframework.kafka.listener.adapter.KafkaBackoffAwareMessageListenerAdapter;
@@ -73,6 +75,18 @@ class AttemptListenersTest {
     properties.setMessageListener(listener);
     AttemptListeners.wrapListener(properties);
     assertThat(properties.getMessageListener()).isSameAs(listener);
+  }
+
+  /** A container calls the blocking {@code position} for a {@link ConsumerSeekAware} listener. */
+  @Test
+  void addsNoSeekAwareness() {
+    assertThat(createWrapper()).isNotInstanceOf(ConsumerSeekAware.class);
+    BatchMessageListener<String, String> batchListener = records -> {};
+    properties.setMessageListener(batchListener);
+    AttemptListeners.wrapListener(properties);
+    assertThat(properties.getMessageListener())
+        .isNotSameAs(batchListener)
+        .isNotInstanceOf(ConsumerSeekAware.class);
   }
 
   @Test

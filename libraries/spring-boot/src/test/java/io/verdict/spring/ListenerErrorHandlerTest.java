@@ -20,11 +20,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
@@ -50,6 +52,7 @@ import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.MessageListener;
+import org.springframework.kafka.listener.RecordInterceptor;
 import org.springframework.kafka.listener.adapter.KafkaBackoffAwareMessageListenerAdapter;
 import org.springframework.kafka.mock.MockConsumerFactory;
 import org.springframework.kafka.mock.MockProducerFactory;
@@ -57,7 +60,9 @@ import org.springframework.kafka.support.Acknowledgment;
 import org.springframework.kafka.transaction.KafkaTransactionManager;
 import org.springframework.transaction.CannotCreateTransactionException;
 import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.util.backoff.FixedBackOff;
 
 /** Runs a listener container over three records, of which the second fails twelve times. */
 class ListenerErrorHandlerTest {
@@ -74,6 +79,8 @@ class ListenerErrorHandlerTest {
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
   private volatile boolean isFailing;
   private boolean isFirstFailureOwn;
+  private RuntimeException commitFailure = abort;
+  private Runnable onSendOffsets = () -> {};
   private Runnable onRecord = () -> {};
   private Runnable onFailure = () -> {};
 
@@ -354,6 +361,213 @@ class ListenerErrorHandlerTest {
     runListener(PendingFutureBatchListener.class, abort, () -> {});
     assertThat(prematureCommitCount).hasValue(0);
     assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
+  }
+
+  @Test
+  void commitsNoOffsetForABatchFutureThatCompletesBeforeTheAbort() throws InterruptedException {
+    onSendOffsets =
+        () ->
+            CompletableFuture.runAsync(
+                    () ->
+                        PendingFutureBatchListener.FUTURES.forEach(future -> future.complete(null)))
+                .join();
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    runListener(PendingFutureBatchListener.class, abort, () -> {});
+    assertThat(prematureCommitCount).hasValue(0);
+    assertThat(processedOffsets).hasSize(15).endsWith(0L, 1L, 2L);
+  }
+
+  @Test
+  void continuesAfterABatchFutureThatCompletesBeforeTheCommit() throws InterruptedException {
+    onSendOffsets =
+        () -> PendingFutureBatchListener.FUTURES.forEach(future -> future.complete(null));
+    AtomicInteger pausedPollCount = limitPausedPolls();
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    runListener(PendingFutureBatchListener.class, abort, () -> {});
+    assertThat(committedOffsets).containsExactly(3L);
+    assertThat(pausedPollCount).hasValue(0);
+  }
+
+  @Test
+  void redeliversAnAbortedBatchWhoseFirstRecordAnInterceptorRemoved() throws InterruptedException {
+    var partition = new org.apache.kafka.common.TopicPartition("orders", 0);
+    factory.setBatchInterceptor(
+        (records, consumer) ->
+            new ConsumerRecords<>(
+                Map.of(
+                    partition,
+                    records.records(partition).stream()
+                        .filter(record -> record.offset() > 0)
+                        .toList()),
+                Map.of()));
+    AtomicInteger pausedPollCount = limitPausedPolls();
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    runListener(PendingFutureBatchListener.class, abort, () -> {});
+    assertThat(processedOffsets).containsExactly(1L, 2L);
+    assertThat(pausedPollCount).hasValue(0);
+  }
+
+  /** Ends {@link #runListener} after 100 paused polls, and returns their counter. */
+  private AtomicInteger limitPausedPolls() {
+    AtomicInteger pausedPollCount = new AtomicInteger();
+    onPausedPoll =
+        lastRecord -> {
+          if (pausedPollCount.incrementAndGet() == 100) {
+            lastRecord.countDown();
+          }
+        };
+    return pausedPollCount;
+  }
+
+  /** Stores the acknowledgment of a call that throws. */
+  @EnableKafka
+  public static class LateAcknowledgmentListener {
+    static final List<Acknowledgment> ACKNOWLEDGMENTS = new CopyOnWriteArrayList<>();
+
+    private final Consumer<Long> processor;
+
+    LateAcknowledgmentListener(Consumer<Long> processor) {
+      this.processor = processor;
+      ACKNOWLEDGMENTS.clear();
+    }
+
+    @KafkaListener(
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public void processRecord(ConsumerRecord<?, ?> record, Acknowledgment acknowledgment) {
+      ACKNOWLEDGMENTS.add(acknowledgment);
+      processor.accept(record.offset());
+      ACKNOWLEDGMENTS.remove(acknowledgment);
+      acknowledgment.acknowledge();
+    }
+  }
+
+  @Test
+  void ignoresALateAcknowledgmentOfARetainedRecord() throws InterruptedException {
+    recoveringHandler.setSeekAfterError(false);
+    factory.setCommonErrorHandler(recoveringHandler);
+    factory.getContainerProperties().setAsyncAcks(true);
+    assertLateAcknowledgmentsCommitNoOffset(AckMode.MANUAL);
+    assertThat(consumerCommitOffsets).endsWith(3L);
+  }
+
+  @Test
+  void ignoresALateAcknowledgmentWithoutAsyncAcks() throws InterruptedException {
+    enableTransactions(/* seeksAfterError= */ true, () -> isFailing);
+    assertLateAcknowledgmentsCommitNoOffset(AckMode.MANUAL);
+    assertThat(committedOffsets).containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANUAL", "MANUAL_IMMEDIATE"})
+  void ignoresALateAcknowledgmentInAContainerWithoutTransactions(AckMode ackMode)
+      throws InterruptedException {
+    assertLateAcknowledgmentsCommitNoOffset(ackMode);
+    assertThat(consumerCommitOffsets).endsWith(3L);
+  }
+
+  /** Without a group id, a container with assigned partitions always uses {@code MANUAL}. */
+  private void setAckMode(AckMode ackMode) {
+    factory.getContainerProperties().setAckMode(ackMode);
+    factory.setContainerCustomizer(
+        container -> container.getContainerProperties().setGroupId("charges"));
+  }
+
+  private void assertLateAcknowledgmentsCommitNoOffset(AckMode ackMode)
+      throws InterruptedException {
+    setAckMode(ackMode);
+    factory.setRecordInterceptor(
+        new RecordInterceptor<>() {
+          @Override
+          public ConsumerRecord<Object, Object> intercept(
+              ConsumerRecord<Object, Object> record,
+              org.apache.kafka.clients.consumer.Consumer<Object, Object> consumer) {
+            return record;
+          }
+
+          /** Runs between the error handling and the container's next offset commit. */
+          @Override
+          public void clearThreadState(org.apache.kafka.clients.consumer.Consumer<?, ?> consumer) {
+            LateAcknowledgmentListener.ACKNOWLEDGMENTS.forEach(Acknowledgment::acknowledge);
+          }
+        });
+    runListener(LateAcknowledgmentListener.class, abort, () -> {});
+    assertThat(prematureCommitCount).hasValue(0);
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void sendsARecordWithUnwritableOutputToItsRetryTopic() throws InterruptedException {
+    runListenerWithUnwritableOutput(() -> isFailing && recoveredOffsets.isEmpty());
+    assertThat(recoveredOffsets).containsExactly(1L);
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(committedOffsets).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void redeliversARecordWhoseRetryTopicTransactionAborted() throws InterruptedException {
+    runListenerWithUnwritableOutput(() -> isFailing);
+    assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+    assertThat(prematureCommitCount).hasValue(0);
+  }
+
+  private void runListenerWithUnwritableOutput(BooleanSupplier isAborted)
+      throws InterruptedException {
+    commitFailure =
+        new TransactionAbortableException("Aborted", new InvalidRecordException("Too large"));
+    enableTransactions(/* seeksAfterError= */ true, isAborted);
+    enableRetryTopics();
+    runListener(FailedFutureListener.class, commitFailure, () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      "spring-failed-future-retry-topic-repeats-commits: the handler has no transaction")
+  void sendsAFailedFutureToItsRetryTopicInATransaction() throws InterruptedException {
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    enableRetryTopics();
+    runListener(FailedFutureListener.class, new IllegalStateException(), () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(recoveredOffsets).containsExactly(1L);
+  }
+
+  /** The recoverer requires a transaction, as a transactional {@code KafkaTemplate} does. */
+  private void enableRetryTopics() {
+    factory.setContainerCustomizer(ListenerErrorHandlerTest::addRetryTopicAdapter);
+    factory.setCommonErrorHandler(
+        new DefaultErrorHandler(
+            (record, failure) -> {
+              if (TransactionSynchronizationManager.getResourceMap().isEmpty()) {
+                throw new IllegalStateException("No transaction is in process");
+              }
+              recoveredOffsets.add(record.offset());
+            },
+            new FixedBackOff(0, 0)));
+  }
+
+  @Test
+  void commitsTheOffsetsOfLateFuturesWithManualAckMode() throws InterruptedException {
+    assertLateFuturesCommitOffsets(AckMode.MANUAL);
+  }
+
+  @Test
+  @ExpectedToFail("spring-manual-immediate-future-commits-no-offset: the transaction has ended")
+  void commitsTheOffsetsOfLateFuturesWithManualImmediateAckMode() throws InterruptedException {
+    assertLateFuturesCommitOffsets(AckMode.MANUAL_IMMEDIATE);
+  }
+
+  private void assertLateFuturesCommitOffsets(AckMode ackMode) throws InterruptedException {
+    setAckMode(ackMode);
+    limitPausedPolls();
+    onPausedPoll =
+        onPausedPoll.andThen(
+            lastRecord -> PendingFutureListener.FUTURES.forEach(future -> future.complete(null)));
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    runListener(PendingFutureListener.class, abort, () -> {});
+    assertThat(List.of(committedOffsets, consumerCommitOffsets))
+        .anyMatch(offsets -> offsets.contains(3L));
   }
 
   /** The futures of its first two calls stay incomplete. */
@@ -654,9 +868,17 @@ class ListenerErrorHandlerTest {
               var producer =
                   new MockProducer<Object, Object>() {
                     @Override
+                    public void sendOffsetsToTransaction(
+                        Map<org.apache.kafka.common.TopicPartition, OffsetAndMetadata> offsets,
+                        ConsumerGroupMetadata group) {
+                      super.sendOffsetsToTransaction(offsets, group);
+                      onSendOffsets.run();
+                    }
+
+                    @Override
                     public void commitTransaction() {
                       if (isAborted.getAsBoolean()) {
-                        throw abort;
+                        throw commitFailure;
                       }
                       var offsetsByGroup = uncommittedOffsets().values();
                       offsetsByGroup.forEach(
