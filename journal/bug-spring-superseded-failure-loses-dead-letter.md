@@ -5,4 +5,5 @@
 - **Cause:** every attempt rolls back, so every future's failure is ignored, including the last.
 - **Fix:** when a rollback processor without a recoverer skips such a listener's record, it runs the error handler in a new transaction, which also commits the offset. If that fails, the record is redelivered.
 - **Rejected:** reporting the last future's failure. Its handler runs after later records and without a transaction, so it would [repeat their commits](bug-spring-failed-future-retry-topic-repeats-commits.md).
+- **Rerun:** the reviewer's case passed once each on Spring Kafka 3.3.16, 4.0.0 and 4.2.0.
 - **Test:** `ListenerErrorHandlerTest.sendsARecordWithUnwritableOutputToItsRetryTopic`, `redeliversARecordWhoseRetryTopicTransactionAborted`.
