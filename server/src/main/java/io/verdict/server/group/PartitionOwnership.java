@@ -46,13 +46,9 @@ import org.jspecify.annotations.Nullable;
  *       application that seeks and never fetches offsets.
  * </ul>
  *
- * <p>A native client sends its offsets only with the commit, so a fetch does not wait for them. A
- * static member that leaves returns with the same epoch, and may then poll its open transaction's
- * input again. So its first native transaction afterwards is refused.
- *
  * <p>Only the second rule applies to a {@link ClassicMembership}, whose fetches never count. A
  * rejoin reaches the next coordinator in the session checkpoint, until an assignment record carries
- * it.
+ * it. A native transaction must also pass a static member's {@link BufferedOffsetsCheck}.
  */
 final class PartitionOwnership {
   /** The field of an assignment record that has {@link Rejoin#encodeProgress}. */
@@ -76,6 +72,8 @@ final class PartitionOwnership {
 
   /** Oldest first. Most members that leave never rejoin, so the size is limited. */
   private final Map<MemberKey, Rejoin> rejoins = new LinkedHashMap<>();
+
+  private final Map<MemberKey, BufferedOffsetsCheck> bufferChecks = new HashMap<>();
 
   private record MemberKey(String groupId, String memberId) {}
 
@@ -136,6 +134,10 @@ final class PartitionOwnership {
             if (kind == Kind.FENCED || !rejoins.containsKey(key)) {
               startRejoin(key, kind, remainingNanos);
             }
+            if (kind == Kind.DEPARTED && members.containsKey(key)) {
+              bufferChecks.put(
+                  key, new BufferedOffsetsCheck(clock.getMonotonicNanos(), Long.MAX_VALUE));
+            }
           }
         });
   }
@@ -182,6 +184,7 @@ final class PartitionOwnership {
       boolean isJavaClient,
       Supplier<CoordinatorResult<T, CoordinatorRecord>> operation) {
     MemberKey key = new MemberKey(request.groupId(), request.memberId());
+    trackStaticMember(key, request);
     CoordinatorResult<T, CoordinatorRecord> result;
     try {
       result = operation.get();
@@ -197,11 +200,23 @@ final class PartitionOwnership {
       trackDeparture(key, isJavaClient);
       return result;
     }
-    Rejoin rejoin = rejoins.get(key);
-    if (rejoin != null && request.rebalanceTimeoutMs() > 0) {
-      rejoin.pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(request.rebalanceTimeoutMs());
-    }
     return updateStaleInputTag(key, result);
+  }
+
+  /** The check starts at the join, because the Java client does not repeat a lost leave. */
+  private void trackStaticMember(MemberKey key, ConsumerGroupHeartbeatRequestData request) {
+    BufferedOffsetsCheck check = bufferChecks.get(key);
+    long nowNanos = clock.getMonotonicNanos();
+    if (request.memberEpoch() < 0 && check != null) {
+      check.recordLeave(nowNanos);
+    } else if (request.memberEpoch() == 0
+        && request.instanceId() != null
+        && members.containsKey(key)
+        && (check == null || !check.completeResubscription())) {
+      bufferChecks.keySet().retainAll(members.keySet());
+      long pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(request.rebalanceTimeoutMs());
+      bufferChecks.put(key, new BufferedOffsetsCheck(nowNanos, pollIntervalNanos));
+    }
   }
 
   /** Returns whether the member was fenced, and only the checkpoint records that. */
@@ -259,14 +274,11 @@ final class PartitionOwnership {
             partition.committedOffset());
       }
     }
-    Rejoin rejoin = rejoins.get(key);
-    if (isNative
-        && request.groupInstanceId() != null
-        && rejoin != null
-        && rejoin.mayHaveBufferedOffsets) {
-      rejoin.refuseBufferedOffsets(transactionId, clock.getMonotonicNanos());
-    }
+    BufferedOffsetsCheck check =
+        isNative && request.groupInstanceId() != null ? bufferChecks.get(key) : null;
     if ((members.containsKey(key) && !getOwnedPartitions(key).containsAll(offsets.keySet()))
+        || (check != null
+            && !check.admitOffsets(transactionId, offsets.keySet(), clock.getMonotonicNanos()))
         || !admitAfterRejoin(key, transactionId, offsets)) {
       throw Errors.ILLEGAL_GENERATION.exception();
     }
@@ -297,7 +309,7 @@ final class PartitionOwnership {
     Rejoin rejoin = rejoins.get(key);
     if (!isJavaClient) {
       rejoins.remove(key);
-    } else if (rejoin == null || !rejoin.isResubscribingAfterRefusal(clock.getMonotonicNanos())) {
+    } else if (rejoin == null || rejoin.refusedTransactionId == null) {
       startRejoin(key, Kind.DEPARTED, CHECKPOINT_RETENTION_NANOS);
     } else {
       // Resubscribing rewinds every partition, and must not cause another refusal.

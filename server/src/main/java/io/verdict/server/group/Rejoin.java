@@ -32,15 +32,6 @@ final class Rejoin {
   boolean mayHaveStaleInput;
   boolean hasLeftAfterRefusal;
 
-  /** Whether a native transaction may have buffered offsets from before the member left. */
-  boolean mayHaveBufferedOffsets;
-
-  /** The member's {@code max.poll.interval.ms}, if this coordinator received its join. */
-  long pollIntervalNanos = Long.MAX_VALUE;
-
-  /** When a transaction was refused because of {@link #mayHaveBufferedOffsets}. */
-  private @Nullable Long bufferRefusalNanos;
-
   /** Null unless the latest transaction was refused. */
   @Nullable TransactionId refusedTransactionId;
 
@@ -74,7 +65,6 @@ final class Rejoin {
   Rejoin(Kind kind, long deadlineNanos) {
     this.isClassic = kind == Kind.CLASSIC;
     this.mayHaveStaleInput = kind != Kind.DEPARTED;
-    this.mayHaveBufferedOffsets = kind == Kind.DEPARTED;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -87,18 +77,6 @@ final class Rejoin {
 
   boolean needsValidation() {
     return mayHaveStaleInput && !hasLeftAfterRefusal;
-  }
-
-  void refuseBufferedOffsets(TransactionId transactionId, long nowNanos) {
-    mayHaveBufferedOffsets = false;
-    refusedTransactionId = transactionId;
-    bufferRefusalNanos = nowNanos;
-  }
-
-  /** Returns false if the member may instead have exceeded its poll interval since the refusal. */
-  boolean isResubscribingAfterRefusal(long nowNanos) {
-    return refusedTransactionId != null
-        && (bufferRefusalNanos == null || nowNanos - bufferRefusalNanos < pollIntervalNanos);
   }
 
   /** Returns whether the transaction may have {@code offsets}, and marks them as checked. */

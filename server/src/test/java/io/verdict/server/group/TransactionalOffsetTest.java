@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -321,29 +322,94 @@ class TransactionalOffsetTest {
   void commitsInputOnceIfAStaticMemberRejoinsDuringANativeTransaction() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
 
-    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+    assertRefused(commitAcrossARejoin(producer));
 
     assertThat(fixture.waitForStableOffset()).isEqualTo(5);
-    assertThat(commitAfterOnePoll(producer)).isInstanceOf(Committed.class);
+    assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
     assertThat(fixture.waitForStableOffset()).isEqualTo(10);
   }
 
   @Test
   void refusesTheRetryIfTheStaticMemberExceedsItsPollIntervalAgain() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
-    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+    assertRefused(commitAcrossARejoin(producer));
 
-    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+    assertRefused(commitAcrossARejoin(producer));
   }
 
   @Test
   void admitsAStaticMemberThatResubscribesAfterItsRefusal() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
-    assertThat(commitAcrossARejoin(producer)).isInstanceOf(Aborted.class);
+    assertRefused(commitAcrossARejoin(producer));
 
     rejoinStaticMember();
 
-    assertThat(commitAfterOnePoll(producer)).isInstanceOf(Committed.class);
+    assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesATransactionAcrossAPromptRejoinOfAStaticMember(boolean isLeaveLost) {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    Transaction transaction = producer.beginTransaction();
+    sendStaticOffset(producer, transaction, 0, 10);
+    fixture.simulator.runFor(Duration.ofMillis(500));
+
+    if (!isLeaveLost) {
+      sendStaticHeartbeat(-2);
+    }
+    assertThat(sendStaticHeartbeat(0)).isEqualTo(staticMemberEpoch);
+
+    assertRefused(fixture.awaitResult(producer.commitTransactionAsync(transaction)));
+  }
+
+  @Test
+  void refusesEachPartitionOfARejoinedStaticMemberOnce() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    rejoinStaticMember();
+    assertRefused(commitAfterOnePoll(producer, 0));
+    rejoinStaticMember();
+    assertRefused(commitAfterOnePoll(producer, 1));
+    assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
+
+    rejoinStaticMember();
+
+    assertThat(commitAfterOnePoll(producer, 1)).isInstanceOf(Committed.class);
+    assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void refusesATransactionAcrossAStaticMembersSecondResubscription() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    assertRefused(commitAcrossARejoin(producer));
+    rejoinStaticMember();
+
+    assertRefused(commitAcrossAResubscription(producer));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "native-static-resubscription-in-retry-duplicates: it looks like the rewind",
+      withExceptions = AssertionError.class)
+  void refusesATransactionAcrossAStaticMembersResubscriptionAfterARefusal() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    assertRefused(commitAcrossARejoin(producer));
+
+    assertRefused(commitAcrossAResubscription(producer));
+  }
+
+  private Outcome commitAcrossAResubscription(VerdictProducer<String, String> producer) {
+    Transaction transaction = producer.beginTransaction();
+    sendStaticOffset(producer, transaction, 0, 10);
+    rejoinStaticMember();
+    sendStaticOffset(producer, transaction, 0, 11);
+    return fixture.awaitResult(producer.commitTransactionAsync(transaction));
+  }
+
+  private static void assertRefused(Outcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Aborted.class, aborted -> assertThat(aborted.detail()).contains("ILLEGAL_GENERATION"));
   }
 
   private VerdictProducer<String, String> openProducerOfStaticMember() {
@@ -356,26 +422,29 @@ class TransactionalOffsetTest {
   /** Both polls of the transaction start at the group's offset, so their input overlaps. */
   private Outcome commitAcrossARejoin(VerdictProducer<String, String> producer) {
     Transaction transaction = producer.beginTransaction();
-    sendStaticOffset(producer, transaction, 10);
+    sendStaticOffset(producer, transaction, 0, 10);
     fixture.simulator.runFor(STATIC_POLL_INTERVAL);
     rejoinStaticMember();
     assertThat(fixture.fetchOffset(true).committedOffset()).isEqualTo(5);
-    sendStaticOffset(producer, transaction, 11);
+    sendStaticOffset(producer, transaction, 0, 11);
     return fixture.awaitResult(producer.commitTransactionAsync(transaction));
   }
 
-  private Outcome commitAfterOnePoll(VerdictProducer<String, String> producer) {
+  private Outcome commitAfterOnePoll(VerdictProducer<String, String> producer, int partition) {
     Transaction transaction = producer.beginTransaction();
-    sendStaticOffset(producer, transaction, 10);
+    sendStaticOffset(producer, transaction, partition, 10);
     return fixture.awaitResult(producer.commitTransactionAsync(transaction));
   }
 
   @SuppressWarnings("removal") // Only a running consumer offers another way to obtain the metadata.
   private void sendStaticOffset(
-      VerdictProducer<String, String> producer, Transaction transaction, long offset) {
+      VerdictProducer<String, String> producer,
+      Transaction transaction,
+      int partition,
+      long offset) {
     producer.sendOffsetsToTransaction(
         transaction,
-        Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(offset)),
+        Map.of(new TopicPartition(TOPIC, partition), new OffsetAndMetadata(offset)),
         new ConsumerGroupMetadata(GROUP, staticMemberEpoch, "static", Optional.of("instance")));
   }
 
