@@ -14,11 +14,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 
-/**
- * The offsets that one transaction commits for one member of a consumer group.
- *
- * @param member the metadata with the lowest generation with which any of them was sent
- */
+/** The offsets that one transaction commits for one generation of a consumer group's member. */
 record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> offsets) {
   private static final int MAX_SIZE_BYTES = 4 << 20;
 
@@ -52,10 +48,11 @@ record GroupOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndM
     }
   }
 
-  /** Compares everything but the generation. */
+  /** Also compares the generation. */
   boolean hasMember(ConsumerGroupMetadata other) {
     return member.groupId().equals(other.groupId())
         && member.memberId().equals(other.memberId())
+        && member.generationId() == other.generationId()
         && member.groupInstanceId().equals(other.groupInstanceId());
   }
 

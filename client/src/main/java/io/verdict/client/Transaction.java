@@ -214,9 +214,9 @@ public final class Transaction {
   }
 
   /**
-   * Keeps each member's lowest generation, so that a later one validates no earlier input. A
-   * partition that several members sent is validated for each of them, and has the last offset in
-   * all their requests, whose order is undefined.
+   * Keeps one entry per member and generation, so that no generation validates another's input. The
+   * lowest can be the latest, because epochs restart in a recreated group. A partition in several
+   * entries has the last offset in all of them, because the order of their requests is undefined.
    */
   void bufferOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> added) {
     synchronized (lock) {
@@ -235,11 +235,7 @@ public final class Transaction {
         offsets.add(new GroupOffsets(member, new LinkedHashMap<>(added)));
         return;
       }
-      GroupOffsets entry = offsets.get(memberIndex);
-      entry.offsets().putAll(added);
-      if (member.generationId() < entry.member().generationId()) {
-        offsets.set(memberIndex, new GroupOffsets(member, entry.offsets()));
-      }
+      offsets.get(memberIndex).offsets().putAll(added);
     }
   }
 

@@ -318,6 +318,52 @@ class VerdictKafkaProducerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "kafka-adapter-close-aborts-waiting-commit",
+      withExceptions = AssertionError.class)
+  @SuppressWarnings("unchecked")
+  void closeWaitsForACommitThatWaitsForASend() throws Exception {
+    CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
+    nativeProducer =
+        (OutcomeProducer<byte[], byte[]>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {OutcomeProducer.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("sendRecord")) {
+                    memoryReleased.get();
+                  }
+                  Object result = method.invoke(cluster, arguments);
+                  if (method.getName().equals("abortTransaction")) {
+                    memoryReleased.complete(null);
+                  }
+                  return result;
+                });
+    var producer = beginTransaction(60_000);
+    FutureTask<Future<RecordMetadata>> send = new FutureTask<>(() -> producer.send(RECORD));
+    new Thread(send).start();
+    waitUntilBlocked(send, memoryReleased, 1);
+    Thread committer = startCallUntilTimedWait(producer::commitTransaction);
+    Thread closer = startCallUntilTimedWait(producer::close);
+
+    memoryReleased.complete(null);
+
+    committer.join();
+    closer.join();
+    assertThat(cluster.getCommittedRecords()).hasSize(1);
+  }
+
+  /** Returns the thread of {@code call} once it has terminated or waits with a timeout. */
+  private static Thread startCallUntilTimedWait(Runnable call) throws InterruptedException {
+    Thread thread = new Thread(new FutureTask<Void>(call, null));
+    thread.start();
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    return thread;
+  }
+
+  @Test
   void completesASendAfterAnInterruptedFlush() {
     CompletableFuture<Void> written = new CompletableFuture<>();
     nativeProducer = replaceFlush(written);

@@ -307,6 +307,20 @@ class TransactionalOffsetTest {
     assertAborted(commitTwoOffsets(producer, stale, current, 1), "ILLEGAL_GENERATION");
   }
 
+  /** Epochs restart in a recreated group, so a member's stale epoch can exceed its current one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void abortsNativeTransactionWithAStaleGenerationAboveTheCurrentOne(int secondPartition) {
+    VerdictProducer<String, String> producer = openNativeProducer();
+    Member current = fixture.joinGroup();
+    Member stale = new Member(current.memberId(), current.generationId() + 2);
+
+    assertAborted(
+        commitTwoOffsets(producer, stale, current, secondPartition), "ILLEGAL_GENERATION");
+    assertAborted(
+        commitTwoOffsets(producer, current, stale, secondPartition), "ILLEGAL_GENERATION");
+  }
+
   @Test
   void commitsTheLastOffsetOfAPartitionThatTwoMembershipsSent() {
     VerdictProducer<String, String> producer = openNativeProducer();
