@@ -95,9 +95,33 @@ class IdempotentSequenceTest {
     producerId = unknownId;
     SimulatedNode leader = refuseBatchAndChangeLeader(sequence);
 
+    checkBatchesAreStoredInOrder(leader, sequence);
+  }
+
+  /** librdkafka takes a batch's success as the acknowledgement of all lower sequences. */
+  @ParameterizedTest
+  @CsvSource({"5, 1", "6, 0"})
+  void unknownProducerDoesNotOvertakeItsBatchToThePreviousLeader(long unknownId, int sequence) {
+    writeBatchAndExpireProducer();
+    producerId = unknownId;
+    SimulatedNode previous = getLeader();
+    previous.killProcess();
+
+    checkBatchesAreStoredInOrder(awaitSuccessor(previous), sequence);
+  }
+
+  /** Sends {@code sequence + 1} before {@code sequence}, for a producer that the leader lacks. */
+  private void checkBatchesAreStoredInOrder(SimulatedNode leader, int sequence) {
     assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(sendBatch(leader, sequence)).isEqualTo(Errors.NONE);
-    assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NONE);
+    if (sequence > 0) {
+      assertThat(sendBatch(leader, sequence)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+      assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(sendBatch(leader, sequence)).isEqualTo(Errors.NONE);
+      assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NONE);
+      assertThat(leader.findPartition(groupId).getLogEndOffset()).isEqualTo(23);
+    }
   }
 
   @Test
@@ -225,6 +249,7 @@ class IdempotentSequenceTest {
     configureTopic(Map.of("retention.ms", retentionMillis, "segment.bytes", "1024"));
     writeBatchAndExpireProducer();
 
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
     assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(22);
   }
@@ -257,6 +282,8 @@ class IdempotentSequenceTest {
     scenario.waitUntil(ofSeconds(5), () -> !errors.isEmpty());
 
     assertThat(errors).containsExactly(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+    // The first refusal was due to the concurrent search, so this attempt is the first with a gap.
+    assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(sendBatch(getLeader(), 1)).isEqualTo(Errors.NONE);
     assertThat(getLeader().findPartition(groupId).getLogEndOffset()).isEqualTo(22);
   }

@@ -55,7 +55,7 @@ final class BatchPipelines implements ConnectionAttachment {
       this.mayOvertakeOtherConnection = mayOvertakeOtherConnection;
     }
 
-    boolean hasPredecessorInDoubt() {
+    private boolean hasPredecessorInDoubt() {
       return predecessor != null && predecessor.isInDoubt;
     }
 

@@ -130,7 +130,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
             new SequenceRules(
                 /* maySkipSequences= */ !connection.isJavaClient()
                     && pipelined != null
-                    && !pipelined.hasPredecessorInDoubt(),
+                    && !pipelined.mayHaveOvertakenPredecessor(),
                 /* hasUniqueSequences= */ connection.isJavaClient() || connection.isLibrdkafka());
         Result refusal = findRefusal(request, data, key, groupId, batch);
         if (refusal != null) {
