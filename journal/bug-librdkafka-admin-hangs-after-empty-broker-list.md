@@ -4,7 +4,7 @@
 
 **Cause.** The controller's Metadata response had no broker. librdkafka discards it, does not retry a request for the broker list, and asks again only when a connection changes its state. The connection stayed open.
 
-**Fix.** A node closes librdkafka's connection 1 s after such a response. The delay lets the client's next requests complete, so `kcat -L` still lists the topics while every broker is down. The cost is one reconnection and one line of client log per second until a broker is alive.
+**Fix.** A node closes librdkafka's connection 2 s after such a response, [unless it has requested a coordinator](bug-kcat-consumer-exits-after-empty-broker-list.md). The delay lets the client's next requests complete, so `kcat -L` still lists the topics while every broker is down. The cost is one reconnection and one line of client log every 2 s until a broker is alive.
 
 **Test.** `EmptyBrokerListTest.disconnectsLibrdkafkaAfterAnsweringItsNextRequest`, which failed without the fix. With librdkafka 2.14.1 the tester's case now succeeds after 6 s, as the broker returns. So does a call on a new cluster whose first broker starts 25 s after the client.
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -37,6 +38,24 @@ class EmptyBrokerListTest {
 
     assertThat(countListedBrokers(connection)).isEqualTo(3);
     scenario.runFor(ofSeconds(3));
+    assertThat(connection.isClosed()).isFalse();
+  }
+
+  /** A kcat consumer exits once all its connections are closed. */
+  @Test
+  void keepsLibrdkafkaConnectedIfItRequestsACoordinator() {
+    stopBrokers();
+    KafkaClientConnection connection = connectToController(/* isJava= */ false);
+
+    assertThat(countListedBrokers(connection)).isZero();
+    scenario.runFor(ofMillis(1_100));
+    assertThat(connection.isClosed()).isFalse();
+    connection.sendRequest(
+        new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")), response -> {});
+    scenario.runFor(ofSeconds(5));
+    assertThat(connection.isClosed()).isFalse();
+    assertThat(countListedBrokers(connection)).isZero();
+    scenario.runFor(ofSeconds(5));
     assertThat(connection.isClosed()).isFalse();
   }
 

@@ -59,6 +59,7 @@ public final class KafkaConnection {
   private @Nullable ClientAuthentication authentication;
   private ClientLibrary library = ClientLibrary.UNNAMED;
   private boolean hasRecentActivity;
+  private boolean hasRequestedCoordinator;
   private boolean isProcessing;
   private boolean isClosed;
 
@@ -197,6 +198,10 @@ public final class KafkaConnection {
     return library == ClientLibrary.LIBRDKAFKA;
   }
 
+  public boolean hasRequestedCoordinator() {
+    return hasRequestedCoordinator;
+  }
+
   public boolean mayBeKafkajs() {
     return library == ClientLibrary.UNNAMED;
   }
@@ -286,6 +291,7 @@ public final class KafkaConnection {
       // Outdated metadata would deny existing topics, and a list of topics has no error code.
       throw new InvalidRequestException("The node has not received the current metadata yet");
     }
+    hasRequestedCoordinator |= apiKey == ApiKeys.FIND_COORDINATOR;
     KafkaLoop.Api api = loop.findApi(apiKey, request.getVersion());
     if (api != null) {
       ApiMessage data = reader.readBody(request.getHeader());

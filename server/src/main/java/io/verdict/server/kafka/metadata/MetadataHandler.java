@@ -35,8 +35,8 @@ import org.apache.kafka.common.protocol.Errors;
 public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_TOPIC_ID_LOOKUP = 12;
 
-  /** Leaves time for the client's other requests, and limits its rate of reconnections. */
-  private static final long EMPTY_LIST_CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Exceeds a consumer's FindCoordinator interval of 1 s, and limits the reconnection rate. */
+  private static final long EMPTY_LIST_CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final KafkaLoop loop;
   private final KafkajsRetryGuard retryGuard;
@@ -71,7 +71,8 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       KafkaConnection connection = request.getConnection();
       if (response.brokers().isEmpty() && connection.isLibrdkafka()) {
         // Its admin client repeats the request only when a connection changes its state.
-        loop.getEventLoop().schedule(EMPTY_LIST_CLOSE_DELAY_NANOS, connection::close);
+        loop.getEventLoop()
+            .schedule(EMPTY_LIST_CLOSE_DELAY_NANOS, () -> closeUnlessGroupClient(connection));
       }
       return;
     }
@@ -90,6 +91,13 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
             loop.getMetadata().getVersion(),
             key,
             () -> createResponse(request, data, reachability)));
+  }
+
+  /** A consumer repeats FindCoordinator by itself, and kcat exits if no connection is open. */
+  private static void closeUnlessGroupClient(KafkaConnection connection) {
+    if (!connection.hasRequestedCoordinator()) {
+      connection.close();
+    }
   }
 
   /** Returns true for the usual request of a producer or consumer: existing topics, by name. */
