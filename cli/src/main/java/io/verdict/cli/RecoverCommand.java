@@ -8,6 +8,7 @@ import io.verdict.server.health.RecoveryProcedure;
 import io.verdict.server.health.RecoveryProcedure.AffectedPartition;
 import io.verdict.server.health.RecoveryProcedure.Survivor;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,20 +60,39 @@ final class RecoverCommand implements Callable<Integer> {
     try (VerdictAdmin admin = client.openAdmin()) {
       RecoveryProcedure procedure = new RecoveryProcedure(admin, new ThreadWaiter());
       RecoveryProcedure.Findings findings =
-          acceptDataLoss ? procedure.recoverCluster() : procedure.examineCluster();
-      Report report =
-          new Report(
-              acceptDataLoss && findings.needsRecovery(),
-              findings.survivors(),
-              findings.lostPartitions(),
-              findings.movedPartitions(),
-              findings.unknownPartitions(),
-              findings.suspendedSettings(),
-              findings.unreachableNodeIds(),
-              describeConsequences(findings));
+          acceptDataLoss ? recoverCluster(procedure) : procedure.examineCluster();
+      Report report = createReport(acceptDataLoss && findings.needsRecovery(), findings);
       output.printReport(report, () -> formatReport(report));
       return !findings.needsRecovery() || report.recovered() ? ExitCode.SUCCESS : ExitCode.ERROR;
     }
+  }
+
+  /** Reports the changed groups at a failure too, because a repetition no longer lists them. */
+  private RecoveryProcedure.Findings recoverCluster(RecoveryProcedure procedure)
+      throws IOException {
+    try {
+      return procedure.recoverCluster();
+    } catch (IOException | RuntimeException failure) {
+      RecoveryProcedure.Findings findings = procedure.getPartialFindings();
+      if (findings.needsRecovery()) {
+        PrintWriter errorOutput = output.command.commandLine().getErr();
+        errorOutput.println("The recovery of these groups started before the command failed:");
+        describeFindings(createReport(false, findings)).forEach(errorOutput::println);
+      }
+      throw failure;
+    }
+  }
+
+  private static Report createReport(boolean recovered, RecoveryProcedure.Findings findings) {
+    return new Report(
+        recovered,
+        findings.survivors(),
+        findings.lostPartitions(),
+        findings.movedPartitions(),
+        findings.unknownPartitions(),
+        findings.suspendedSettings(),
+        findings.unreachableNodeIds(),
+        describeConsequences(findings));
   }
 
   private static List<String> describeConsequences(RecoveryProcedure.Findings findings) {
@@ -102,7 +122,7 @@ final class RecoverCommand implements Callable<Integer> {
             + ClusterLoss.ACKNOWLEDGEMENT_NOTICE;
   }
 
-  private static String formatReport(Report report) {
+  private static List<String> describeFindings(Report report) {
     List<String> lines = new ArrayList<>();
     for (Survivor survivor : report.survivors()) {
       lines.add(
@@ -136,6 +156,11 @@ final class RecoverCommand implements Callable<Integer> {
       lines.add(
           "Nodes " + report.unreachableNodeIds() + " did not answer, and do not count as lost.");
     }
+    return lines;
+  }
+
+  private static String formatReport(Report report) {
+    List<String> lines = new ArrayList<>(describeFindings(report));
     if (report.survivors().isEmpty() && report.lostPartitions().isEmpty()) {
       lines.add("No group has lost a majority of its disks.");
     } else {

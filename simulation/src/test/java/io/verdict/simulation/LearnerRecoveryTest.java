@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.verdict.client.Committed;
+import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage.Append;
 import io.verdict.protocol.message.RaftMessage.FetchedEntries;
 import io.verdict.protocol.metadata.AdminOperation.CreateTopic;
 import io.verdict.protocol.metadata.AdminOperation.ReassignPartition;
+import io.verdict.protocol.metadata.ClusterDescription.Controller;
 import io.verdict.server.broker.Partition;
 import io.verdict.server.broker.ReadResult;
 import io.verdict.server.health.RecoveryProcedure;
+import io.verdict.server.node.NodeConfig;
 import io.verdict.testkit.simulator.SimulatedNetwork.Interceptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,17 +26,19 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Runs {@code verdict recover} while a partition moves, or a learner copies it. */
+/** Runs {@code verdict recover} while a group moves, or a learner copies it. */
 class LearnerRecoveryTest {
   private static final int RECORD_COUNT = 4;
 
   /** Each record fills an append, and a compacted chunk. */
   private static final int VALUE_BYTES = 140 << 10;
 
-  private final Scenario scenario = Scenario.startClusterWithSmallAppends(6, VALUE_BYTES);
-  private final OutcomeClients clients = new OutcomeClients(scenario);
+  private Scenario scenario = Scenario.startClusterWithSmallAppends(6, VALUE_BYTES);
+  private OutcomeClients clients = new OutcomeClients(scenario);
   private int groupId;
   private int keyCount;
 
@@ -67,6 +72,20 @@ class LearnerRecoveryTest {
     completeRecovery();
 
     assertThat(countRecords()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsTheGroupsThatAFailedRunRecovered() {
+    SimulatedNode learner = loseMajorityWhileLearnerIsDown();
+    replaceDisks(scenario.cluster.controllers.subList(0, 2));
+    scenario.runFor(Duration.ofSeconds(20));
+    var procedure = new RecoveryProcedure(clients.admin, new SimulatedWaiter(scenario));
+
+    assertThatThrownBy(procedure::recoverCluster).hasMessageContaining("[%d]", learner.getNodeId());
+
+    assertThat(procedure.getPartialFindings().survivors())
+        .extracting(RecoveryProcedure.Survivor::groupId)
+        .containsExactlyInAnyOrder(GroupIds.METADATA, GroupIds.getShardGroupId(0));
   }
 
   @Test
@@ -190,6 +209,141 @@ class LearnerRecoveryTest {
     assertThat(lostNodes).flatMap(this::listArchives).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void waitsForADestinationThatTheSurvivingMetadataLacks(int failedRunCount) throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, "delete");
+    // After a checkpoint, the surviving controller knows the brokers at its restart.
+    scenario.runFor(Duration.ofSeconds(40));
+    scenario.cluster.controllers.get(2).killProcess();
+    hosts.get(2).killProcess();
+    scenario.runFor(Duration.ofSeconds(10));
+    commitRecords(RECORD_COUNT);
+    SimulatedNode destination = startMove(hosts, hosts.get(2));
+    scenario.runFor(Duration.ofSeconds(20));
+    destination.killProcess();
+    replaceDisks(
+        Stream.concat(scenario.cluster.controllers.stream().limit(2), hosts.stream().limit(2))
+            .toList());
+    scenario.cluster.controllers.get(2).startProcess();
+    hosts.get(2).startProcess();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    for (int runCount = 0; runCount < failedRunCount; runCount++) {
+      assertThatThrownBy(this::recoverCluster)
+          .hasMessageContaining("waits for brokers [%d]", destination.getNodeId());
+    }
+    destination.startProcess();
+    completeRecovery();
+
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void waitsForAddedControllersThatTheSurvivorDoesNotKnow() {
+    scenario = Scenario.startCluster(5, 3, 1);
+    List<SimulatedNode> controllers = scenario.cluster.controllers;
+    List<SimulatedNode> addedNodes = controllers.subList(3, 5);
+    List<Controller> addresses = controllers.get(0).config.controllers();
+    controllers.subList(0, 3).forEach(node -> restartController(node, addresses.subList(0, 3)));
+    addedNodes.forEach(SimulatedNode::eraseDisk);
+    waitForMetadataVoters(3);
+    SimulatedNode survivor = controllers.get(2);
+    survivor.killProcess();
+    controllers.subList(0, 2).forEach(node -> restartController(node, addresses));
+    addedNodes.forEach(SimulatedNode::startProcess);
+    waitForMetadataVoters(5);
+    clients = new OutcomeClients(scenario);
+    createTopic(3, "delete");
+    commitRecords(RECORD_COUNT);
+    addedNodes.forEach(SimulatedNode::killProcess);
+    replaceDisks(controllers.subList(0, 2));
+    restartController(survivor, addresses);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(this::recoverCluster).hasMessageContaining("wait for nodes [3, 4]");
+    addedNodes.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(30));
+    scenario.waitUntilReplicated();
+
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "recover-substituted-learner-halts: only the directories of voters are retired",
+      withExceptions = AssertionError.class)
+  void archivesTheOriginalDirectoryOfASubstitutedLearner() throws IOException {
+    SimulatedNode learner = loseMajorityWhileLearnerIsDown();
+    SimulatedNode.Backup originalDisk = learner.createBackup();
+    replaceDisks(List.of(learner));
+    completeRecovery();
+    commitRecords(1);
+
+    learner.restoreBackup(originalDisk);
+    scenario.simulation.monitor.excludeNode(learner);
+    learner.expectHalt("Conflict with a committed entry");
+    learner.startProcess();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(learner.isAlive()).as("the learner's process is alive").isTrue();
+    assertThat(learner.disk.listDirectory("")).anyMatch(name -> name.startsWith("suspect-"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "recover-misses-majority-of-moved-partition: a deleted replica counts as a voter",
+      withExceptions = AssertionError.class)
+  void continuesFromASurvivorThatMissedACompletedMove() throws IOException {
+    List<SimulatedNode> hosts = createTopic(3, "delete");
+    SimulatedNode source = hosts.get(0);
+    SimulatedNode survivor = hosts.get(2);
+    commitRecords(RECORD_COUNT);
+    survivor.killProcess();
+    SimulatedNode destination = startMove(hosts, source);
+    scenario.runFor(Duration.ofSeconds(20));
+    // While a target is down, the move completes only once its source stops.
+    source.killProcess();
+    scenario.runFor(Duration.ofSeconds(20));
+    source.startProcess();
+    scenario.waitUntil(
+        Duration.ofSeconds(30), () -> source.isServing() && source.findReplica(groupId) == null);
+    scenario.runFor(Duration.ofSeconds(10));
+    replaceDisks(List.of(hosts.get(1), destination));
+    survivor.startProcess();
+    scenario.runFor(Duration.ofSeconds(20));
+
+    recoverCluster();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(scenario.cluster.findLeader(groupId)).as("leader").isNotNull();
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT);
+  }
+
+  private void restartController(SimulatedNode node, List<Controller> controllers) {
+    NodeConfig config = node.config;
+    node.killProcess();
+    node.config =
+        new NodeConfig(
+            config.nodeId(),
+            config.roles(),
+            controllers,
+            config.listener(),
+            config.advertisedListener(),
+            config.rack(),
+            config.shardCount(),
+            config.timing());
+    node.startProcess();
+    scenario.runFor(Duration.ofSeconds(3));
+  }
+
+  private void waitForMetadataVoters(int expectedCount) {
+    scenario.runFor(Duration.ofSeconds(20));
+    SimulatedNode leader = requireNonNull(scenario.cluster.findLeader(GroupIds.METADATA));
+    assertThat(requireNonNull(leader.findReplica(GroupIds.METADATA)).getVoters())
+        .hasSize(expectedCount);
+  }
+
   /** Returns the stopped learner, which has applied one record more than the surviving voter. */
   private SimulatedNode loseMajorityWhileLearnerIsDown() {
     List<SimulatedNode> hosts = createTopic(3, "delete");
@@ -213,11 +367,7 @@ class LearnerRecoveryTest {
   /** Returns the new preferred leader, which gets no entry after {@code lastCopiedIndex}. */
   private SimulatedNode startMove(
       List<SimulatedNode> hosts, SimulatedNode source, long lastCopiedIndex) {
-    SimulatedNode learner =
-        scenario.cluster.brokers.stream()
-            .filter(broker -> !hosts.contains(broker))
-            .findFirst()
-            .orElseThrow();
+    SimulatedNode learner = findDestination(hosts);
     scenario.simulation.setInterceptor(
         (sourceHost, targetHost, message) ->
             targetHost.equals(learner.getHost())
@@ -227,14 +377,28 @@ class LearnerRecoveryTest {
                     && !append.entries().isEmpty()
                 ? Interceptor.DROP
                 : 0);
+    startMove(hosts, source);
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(getLastIndex(learner)).isBetween(1L, lastCopiedIndex);
+    return learner;
+  }
+
+  /** Returns the broker that is to replace {@code source}. */
+  private SimulatedNode startMove(List<SimulatedNode> hosts, SimulatedNode source) {
+    SimulatedNode learner = findDestination(hosts);
     int[] targetIds =
         Stream.concat(Stream.of(learner), hosts.stream().filter(host -> !host.equals(source)))
             .mapToInt(SimulatedNode::getNodeId)
             .toArray();
     scenario.performOperation(new ReassignPartition("table", 0, targetIds));
-    scenario.runFor(Duration.ofSeconds(5));
-    assertThat(getLastIndex(learner)).isBetween(1L, lastCopiedIndex);
     return learner;
+  }
+
+  private SimulatedNode findDestination(List<SimulatedNode> hosts) {
+    return scenario.cluster.brokers.stream()
+        .filter(broker -> !hosts.contains(broker))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void replaceDisks(List<SimulatedNode> nodes) {

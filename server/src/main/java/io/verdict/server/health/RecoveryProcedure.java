@@ -2,6 +2,7 @@ package io.verdict.server.health;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.verdict.client.ClusterStatus;
 import io.verdict.client.ToolRequests;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.protocol.log.GroupIds;
@@ -14,6 +15,7 @@ import io.verdict.protocol.metadata.AdminOperation.RecreatePartitions;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.server.controller.ReplicaInventory;
 import io.verdict.server.controller.RetentionSuspension;
 import java.io.IOException;
@@ -94,6 +96,12 @@ public final class RecoveryProcedure {
 
   private final Set<Integer> unreachableNodeIds = new TreeSet<>();
 
+  /** The nodes in {@code controllers}, which are the placement of the metadata log and shards. */
+  private final Set<Integer> controllerIds = new TreeSet<>();
+
+  /** The survivors of the groups whose recovery this run has started. */
+  private final List<Survivor> startedSurvivors = new ArrayList<>();
+
   /**
    * The partitions that an earlier run left to brokers that may still return. Only a later run
    * continues one whose other voters have deleted their replicas.
@@ -105,6 +113,11 @@ public final class RecoveryProcedure {
 
   /** By group id, the learner that leads in place of survivors with full disks. */
   private final Map<Integer, Integer> substituteNodeIds = new TreeMap<>();
+
+  /** Whether the metadata log is lost, or its recovery by an earlier run may be incomplete. */
+  private boolean isPlacementOutdated;
+
+  private Map<String, Map<String, String>> suspendedSettings = Map.of();
 
   public RecoveryProcedure(VerdictAdmin admin, Waiter waiter) {
     this.admin = admin;
@@ -124,6 +137,7 @@ public final class RecoveryProcedure {
         .forEach(unlocatedGroupIds::add);
     List<Survivor> survivors = findSurvivors(inventory);
     boolean isMetadataLost = includesMetadata(survivors);
+    isPlacementOutdated = isMetadataLost || hasInvalidatedRegistration(metadata);
     // The client has no address for a broker that registered after that checkpoint.
     metadata.getBrokers().stream()
         .map(BrokerMetadata::nodeId)
@@ -146,24 +160,47 @@ public final class RecoveryProcedure {
     if (includesMetadata(findings.survivors()) || !findings.lostPartitions().isEmpty()) {
       requireUpgradedNodes();
     }
-    List<Survivor> survivors = new ArrayList<>(recoverGroups(findings.survivors()));
-    if (includesMetadata(survivors)) {
+    suspendedSettings = findings.suspendedSettings();
+    // An outdated placement may omit a broker with later entries, so partitions are deferred.
+    recoverGroups(
+        findings.survivors().stream()
+            .filter(survivor -> !isPlacementOutdated || !GroupIds.isPartition(survivor.groupId()))
+            .toList());
+    if (isPlacementOutdated && !missingNodeIds.containsKey(GroupIds.METADATA)) {
       // No request is performed until the metadata agrees with the brokers' disks.
       recreatePartitions(List.of());
       queryDirectories();
-      survivors.addAll(recoverGroups(findSurvivors(collectInventory())));
+      recoverGroups(findSurvivors(collectInventory()));
       unknownPartitions = examinePartitions().listRecoveredPartitions();
     }
     failIfNodesAreMissing();
     List<AffectedPartition> lostPartitions = confirmLosses(findings.lostPartitions());
     Lists.partition(lostPartitions, RECREATION_BATCH_SIZE).forEach(this::recreatePartitions);
     return new Findings(
-        survivors,
+        List.copyOf(startedSurvivors),
         lostPartitions,
         findings.movedPartitions(),
         unknownPartitions,
         findings.suspendedSettings(),
         List.copyOf(unreachableNodeIds));
+  }
+
+  /** Returns the groups and settings that a failed {@link #recoverCluster} may have changed. */
+  public Findings getPartialFindings() {
+    return new Findings(
+        List.copyOf(startedSurvivors),
+        List.of(),
+        List.of(),
+        List.of(),
+        includesMetadata(startedSurvivors) ? suspendedSettings : Map.of(),
+        List.copyOf(unreachableNodeIds));
+  }
+
+  /** A metadata recovery invalidates every registration until it has corrected the placements. */
+  private static boolean hasInvalidatedRegistration(ClusterMetadata metadata) {
+    return metadata.getBrokers().stream()
+        .map(BrokerMetadata::incarnationId)
+        .anyMatch(id -> id == NodeIdentity.invalidateIncarnationId(id));
   }
 
   private static boolean includesMetadata(List<Survivor> survivors) {
@@ -172,7 +209,9 @@ public final class RecoveryProcedure {
 
   private void queryDirectories() {
     Map<Integer, CompletableFuture<NodeStatus>> responses = new TreeMap<>();
-    for (int nodeId : awaitResult(admin.describeClusterAsync()).getNodeIds()) {
+    ClusterStatus status = awaitResult(admin.describeClusterAsync());
+    status.controllers().forEach(controller -> controllerIds.add(controller.nodeId()));
+    for (int nodeId : status.getNodeIds()) {
       responses.put(nodeId, requests.getNodeStatusAsync(nodeId));
     }
     directoryIds.clear();
@@ -306,8 +345,8 @@ public final class RecoveryProcedure {
     return survivors;
   }
 
-  /** Recovers the groups for which no node is missing, and returns their survivors. */
-  private List<Survivor> recoverGroups(List<Survivor> candidates) throws IOException {
+  /** Recovers the groups for which no node is missing. */
+  private void recoverGroups(List<Survivor> candidates) throws IOException {
     ReplicaInventory inventory = collectInventory();
     ClusterMetadata metadata = readMetadata(inventory);
     missingNodeIds.clear();
@@ -318,11 +357,11 @@ public final class RecoveryProcedure {
       }
     }
     List<Survivor> survivors = omitWaitingGroups(candidates);
+    startedSurvivors.addAll(survivors);
     List<Integer> groupIds = listGroupIds(survivors);
     // Only once, since each replica that the new leader rebuilds is incomplete for a while too.
     findSupersededReplicas(inventory, groupIds).forEach(this::archiveReplica);
     overrideMemberships(groupIds);
-    return survivors;
   }
 
   /**
@@ -337,6 +376,7 @@ public final class RecoveryProcedure {
       nodeIds.addAll(Ints.asList(partition.replicaNodeIds()));
     }
     if (!GroupIds.isPartition(groupId)) {
+      nodeIds.addAll(controllerIds);
       // A controller that was removed from `controllers` has stopped permanently.
       nodeIds.retainAll(unreachableNodeIds);
     }
