@@ -9,6 +9,6 @@
   One leave within `max.poll.interval.ms` of a refusal is the application's rewind, and causes no further refusal.
 - **First attempt:** one refusal per member, started by the leave. An independent reviewer found [a loop of refusals](bug-native-static-refusal-loop-starves-partition.md), and duplicates [after a lost leave](bug-native-static-rejoin-duplicates-after-lost-leave.md),
   [in a second transaction](bug-native-static-rejoin-duplicates-in-second-transaction.md) and [in the retry](bug-native-static-resubscription-in-retry-duplicates.md).
-- **Cost:** one abort per partition after each rejoin, also if the transaction began later. An application that stops polling for longer than its poll interval after every abort no longer progresses.
+- **Cost:** one abort per partition after each rejoin, also if the transaction began later. With the client guide's loop on 100 partitions, one abort caused 100 more, and a backlog took 32 s instead of 5.6 s (one run each, on a loaded machine). An application that stops polling for longer than its poll interval after every abort no longer progresses.
 - **Open:** a transaction that is open during that rewind. From reading, the next coordinator also lacks the check if the leave was lost, or another transaction was admitted since. Writing the offsets at once, as Kafka does, would end all cases, but needs an order among one partition's writes, and was not built.
 - **Tests:** in `TransactionalOffsetTest`, `commitsInputOnceIfAStaticMemberRejoinsDuringANativeTransaction` and `refusesTheRetryIfTheStaticMemberExceedsItsPollIntervalAgain`. `refusesATransactionAcrossAStaticMembersResubscriptionAfterARefusal` is expected to fail.

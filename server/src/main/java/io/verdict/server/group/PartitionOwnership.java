@@ -135,8 +135,8 @@ final class PartitionOwnership {
               startRejoin(key, kind, remainingNanos);
             }
             if (kind == Kind.DEPARTED && members.containsKey(key)) {
-              bufferChecks.put(
-                  key, new BufferedOffsetsCheck(clock.getMonotonicNanos(), Long.MAX_VALUE));
+              // The poll interval is unknown, so no leave counts as a rewind.
+              bufferChecks.put(key, new BufferedOffsetsCheck(clock.getMonotonicNanos(), 0));
             }
           }
         });
@@ -209,9 +209,10 @@ final class PartitionOwnership {
     long nowNanos = clock.getMonotonicNanos();
     if (request.memberEpoch() < 0 && check != null) {
       check.recordLeave(nowNanos);
+    } else if (!members.containsKey(key)) {
+      bufferChecks.remove(key);
     } else if (request.memberEpoch() == 0
         && request.instanceId() != null
-        && members.containsKey(key)
         && (check == null || !check.completeResubscription())) {
       bufferChecks.keySet().retainAll(members.keySet());
       long pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(request.rebalanceTimeoutMs());

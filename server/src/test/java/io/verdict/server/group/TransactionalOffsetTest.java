@@ -412,6 +412,28 @@ class TransactionalOffsetTest {
     assertRefused(commitAcrossAResubscription(producer));
   }
 
+  @Test
+  void refusesATransactionAcrossARejoinIfTheMemberExpiredDuringAnEarlierRewind() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    assertRefused(commitAcrossARejoin(producer));
+    sendStaticHeartbeat(-2);
+    fixture.simulator.runFor(Duration.ofSeconds(50));
+    staticMemberEpoch = sendStaticHeartbeat(0);
+
+    assertRefused(commitAcrossARejoin(producer));
+  }
+
+  @Test
+  void refusesATransactionAcrossARejoinAfterARefusalByTheNextCoordinator() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    rejoinStaticMember();
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    fixture.failOverCoordinator();
+    assertRefused(commitAfterOnePoll(producer, 0));
+
+    assertRefused(commitAcrossARejoin(producer));
+  }
+
   private Outcome commitAcrossAResubscription(VerdictProducer<String, String> producer) {
     Transaction transaction = producer.beginTransaction();
     sendStaticOffset(producer, transaction, 0, 10);
