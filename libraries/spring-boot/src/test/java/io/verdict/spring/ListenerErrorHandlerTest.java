@@ -79,6 +79,7 @@ class ListenerErrorHandlerTest {
       new DefaultErrorHandler((record, failure) -> recoveredOffsets.add(record.offset()));
   private volatile boolean isFailing;
   private boolean isFirstFailureOwn;
+  private int injectedFailureCount = 12;
   private RuntimeException commitFailure = abort;
   private Runnable onSendOffsets = () -> {};
   private Runnable onRecord = () -> {};
@@ -496,6 +497,145 @@ class ListenerErrorHandlerTest {
     runListener(LateAcknowledgmentListener.class, abort, () -> {});
     assertThat(prematureCommitCount).hasValue(0);
     assertThat(processedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
+  /** Acknowledges before it throws, as a {@code @Transactional} method whose commit aborts does. */
+  @EnableKafka
+  public static class EarlyAcknowledgmentListener {
+    private final Consumer<Long> processor;
+
+    EarlyAcknowledgmentListener(Consumer<Long> processor) {
+      this.processor = processor;
+    }
+
+    @KafkaListener(
+        topicPartitions =
+            @TopicPartition(
+                topic = "orders",
+                partitionOffsets = @PartitionOffset(partition = "0", initialOffset = "0")))
+    public void processRecord(ConsumerRecord<?, ?> record, Acknowledgment acknowledgment) {
+      handleAcknowledgment(acknowledgment);
+      processor.accept(record.offset());
+    }
+
+    void handleAcknowledgment(Acknowledgment acknowledgment) {
+      acknowledgment.acknowledge();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("spring-discard-drops-earlier-acknowledgments: offset 1 is never committed")
+  void commitsTheAcknowledgmentBeforeAnAbortedRecord() throws InterruptedException {
+    recoveringHandler.setSeekAfterError(false);
+    factory.setCommonErrorHandler(recoveringHandler);
+    setAckMode(AckMode.MANUAL);
+    runListener(EarlyAcknowledgmentListener.class, abort, () -> {});
+    assertThat(consumerCommitOffsets).containsExactly(1L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail("spring-early-acknowledgment-commits-aborted-offset: offset 2 is committed")
+  void commitsNoOffsetThatWasAcknowledgedBeforeTheAbort() throws InterruptedException {
+    setAckMode(AckMode.MANUAL);
+    runListener(EarlyAcknowledgmentListener.class, abort, () -> {});
+    assertThat(consumerCommitOffsets).containsExactly(1L, 3L);
+  }
+
+  /** Stores every acknowledgment for {@link #acknowledgeAfterPoll}. */
+  @EnableKafka
+  public static class PendingAcknowledgmentListener extends EarlyAcknowledgmentListener {
+    static final List<Acknowledgment> ACKNOWLEDGMENTS = new CopyOnWriteArrayList<>();
+
+    PendingAcknowledgmentListener(Consumer<Long> processor) {
+      super(processor);
+      ACKNOWLEDGMENTS.clear();
+    }
+
+    @Override
+    void handleAcknowledgment(Acknowledgment acknowledgment) {
+      ACKNOWLEDGMENTS.add(acknowledgment);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("spring-late-manual-acknowledgment-repeats-records: offset 1 follows offset 3")
+  void commitsNoLowerOffsetForALateManualAcknowledgment() throws InterruptedException {
+    acknowledgeAfterPoll(AckMode.MANUAL, /* acknowledgmentCount= */ 1);
+    assertThat(committedOffsets).containsExactly(1L, 2L, 3L);
+    assertThat(consumerCommitOffsets).isSubsetOf(3L);
+  }
+
+  @Test
+  @ExpectedToFail("spring-late-manual-acknowledgment-repeats-records: the transaction has ended")
+  void commitsTheOffsetsOfLateManualImmediateAcknowledgments() throws InterruptedException {
+    acknowledgeAfterPoll(AckMode.MANUAL_IMMEDIATE, /* acknowledgmentCount= */ 3);
+    assertThat(List.of(committedOffsets, consumerCommitOffsets))
+        .anyMatch(offsets -> offsets.contains(3L));
+  }
+
+  /** Another thread acknowledges the first records after all three transactions have committed. */
+  private void acknowledgeAfterPoll(AckMode ackMode, int acknowledgmentCount)
+      throws InterruptedException {
+    setAckMode(ackMode);
+    factory.setRecordInterceptor(
+        new RecordInterceptor<>() {
+          @Override
+          public ConsumerRecord<Object, Object> intercept(
+              ConsumerRecord<Object, Object> record,
+              org.apache.kafka.clients.consumer.Consumer<Object, Object> consumer) {
+            return record;
+          }
+
+          @Override
+          public void clearThreadState(org.apache.kafka.clients.consumer.Consumer<?, ?> consumer) {
+            List<Acknowledgment> acknowledgments = PendingAcknowledgmentListener.ACKNOWLEDGMENTS;
+            CompletableFuture.runAsync(
+                    () ->
+                        acknowledgments.stream()
+                            .limit(acknowledgmentCount)
+                            .forEach(Acknowledgment::acknowledge))
+                .join();
+            acknowledgments.clear();
+          }
+        });
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    injectedFailureCount = 0;
+    runListener(PendingAcknowledgmentListener.class, abort, () -> {});
+  }
+
+  @Test
+  void recoversUnwritableOutputOfARollbackOnlyTransaction() throws InterruptedException {
+    onFailure = this::markRollbackOnly;
+    assertUnwritableOutputIsRecovered();
+  }
+
+  @Test
+  @ExpectedToFail("spring-unwritable-output-blocks-partition: the handler gets no new transaction")
+  void recoversUnwritableOutputWhoseFailureTheListenerThrows() throws InterruptedException {
+    assertUnwritableOutputIsRecovered();
+  }
+
+  /** The recoverer fails in a transaction that the listener's send has aborted. */
+  private void assertUnwritableOutputIsRecovered() throws InterruptedException {
+    var sendFailure =
+        new TransactionAbortableException("Aborted", new InvalidRecordException("Too large"));
+    List<Object> abortedResources = new CopyOnWriteArrayList<>();
+    onRecord =
+        () -> abortedResources.addAll(TransactionSynchronizationManager.getResourceMap().values());
+    enableTransactions(/* seeksAfterError= */ true, () -> false);
+    factory.setCommonErrorHandler(
+        new DefaultErrorHandler(
+            (record, failure) -> {
+              if (abortedResources.containsAll(
+                  TransactionSynchronizationManager.getResourceMap().values())) {
+                throw sendFailure;
+              }
+              recoveredOffsets.add(record.offset());
+            },
+            new FixedBackOff(0, 0)));
+    runListener(RecordListener.class, sendFailure, () -> {});
+    assertThat(processedOffsets).containsExactly(0L, 2L);
+    assertThat(recoveredOffsets).containsExactly(1L);
   }
 
   @Test
@@ -1052,7 +1192,7 @@ class ListenerErrorHandlerTest {
     Consumer<Long> processor =
         offset -> {
           onRecord.run();
-          isFailing = offset == 1 && failureCount.incrementAndGet() <= 12;
+          isFailing = offset == 1 && failureCount.incrementAndGet() <= injectedFailureCount;
           if (isFailing) {
             onFailure.run();
             throw isFirstFailureOwn && failureCount.get() == 1
