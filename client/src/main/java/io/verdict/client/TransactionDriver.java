@@ -525,6 +525,10 @@ final class TransactionDriver implements WriteSender.Listener, OffsetSender.List
     TransactionProgress.AbortCause cause = transaction.progress.abortCause;
     if (cause != null && decision.isAbortedFor(cause.outcome().reason())) {
       outcome = cause.outcome();
+    } else if (transaction.getOutcome() instanceof Aborted local
+        && decision.isAbortedFor(local.reason())) {
+      // A commit call that starts as the shard confirms a local abort must get its detail too.
+      outcome = local;
     } else if (decision.isAbortedFor(AbortReason.TIMED_OUT)
         && !transaction.progress.abortSent
         && loop.getMonotonicNanos() < transaction.deadlineNanos) {

@@ -14,6 +14,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a response without brokers, librdkafka's admin client asks again only on reconnecting. */
 class EmptyBrokerListTest {
@@ -57,6 +58,23 @@ class EmptyBrokerListTest {
     assertThat(countListedBrokers(connection)).isZero();
     scenario.runFor(ofSeconds(5));
     assertThat(connection.isClosed()).isFalse();
+  }
+
+  /** An admin client, unlike a consumer, sends nothing more. */
+  @Test
+  @ExpectedToFail(
+      value = "librdkafka-admin-hangs-after-group-call-without-brokers",
+      withExceptions = AssertionError.class)
+  void disconnectsLibrdkafkaThatStopsRequestingACoordinator() {
+    stopBrokers();
+    KafkaClientConnection connection = connectToController(/* isJava= */ false);
+    countListedBrokers(connection);
+
+    connection.sendRequest(
+        new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")), response -> {});
+    scenario.runFor(ofSeconds(20));
+
+    assertThat(connection.isClosed()).isTrue();
   }
 
   @Test
