@@ -240,6 +240,41 @@ class LearnerRecoveryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "recover-trusts-metadata-without-quorum: no metadata leader confirms the placement",
+      withExceptions = AssertionError.class)
+  void keepsAMovedPartitionWhileTheMetadataLogHasNoQuorum() {
+    List<SimulatedNode> hosts = createTopic(3, "delete");
+    List<SimulatedNode> controllers = scenario.cluster.controllers;
+    // After a checkpoint, the outdated controller knows the brokers at its restart.
+    scenario.runFor(Duration.ofSeconds(40));
+    List<SimulatedNode> outdatedNodes = List.of(controllers.get(2), hosts.get(2));
+    outdatedNodes.forEach(SimulatedNode::killProcess);
+    scenario.runFor(Duration.ofSeconds(10));
+    commitRecords(RECORD_COUNT);
+    SimulatedNode destination = startMove(hosts, hosts.get(0));
+    scenario.runFor(Duration.ofSeconds(20));
+    // While a target is down, the move completes only once its source stops.
+    hosts.get(0).killProcess();
+    scenario.runFor(Duration.ofSeconds(20));
+    destination.killProcess();
+    controllers.get(1).killProcess();
+    // Each group keeps the disks of two of its three current voters.
+    replaceDisks(List.of(controllers.get(0), hosts.get(0), hosts.get(1)));
+    outdatedNodes.forEach(SimulatedNode::startProcess);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(this::recoverCluster);
+    controllers.get(1).startProcess();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(scenario.cluster.findLeader(groupId)).as("leader without a majority").isNull();
+    destination.startProcess();
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(countRecords()).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
   void waitsForAddedControllersThatTheSurvivorDoesNotKnow() {
     scenario = Scenario.startCluster(5, 3, 1);
     List<SimulatedNode> controllers = scenario.cluster.controllers;
