@@ -66,7 +66,7 @@ final class AttemptAcknowledgment implements Acknowledgment {
     }
   }
 
-  private synchronized void setDeferring(boolean isDeferring) {
+  synchronized void setDeferring(boolean isDeferring) {
     this.isDeferring = isDeferring;
     if (hasDeferredAcknowledgment) {
       acknowledge();

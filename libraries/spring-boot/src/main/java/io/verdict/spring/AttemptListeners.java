@@ -22,6 +22,7 @@ import org.springframework.kafka.listener.BatchAcknowledgingConsumerAwareMessage
 import org.springframework.kafka.listener.BatchMessageListener;
 import org.springframework.kafka.listener.ConsumerSeekAware;
 import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DelegatingMessageListener;
 import org.springframework.kafka.listener.GenericMessageListener;
 import org.springframework.kafka.listener.ListenerType;
@@ -57,7 +58,7 @@ final class AttemptListeners {
       properties.setAdviceChain(adviceChain.toArray(Advice[]::new));
     } else if (listener instanceof KafkaBackoffAwareMessageListenerAdapter<?, ?> adapter
         && !AopUtils.isAopProxy(adapter)) {
-      properties.setMessageListener(new RetryTopicListener<>(adapter));
+      properties.setMessageListener(new RetryTopicListener<>(adapter, properties));
     } else if (listener instanceof BatchMessageListener<?, ?> batchListener) {
       properties.setMessageListener(
           listener instanceof ConsumerSeekAware
@@ -66,8 +67,8 @@ final class AttemptListeners {
     } else if (listener instanceof MessageListener<?, ?> recordListener) {
       properties.setMessageListener(
           listener instanceof ConsumerSeekAware
-              ? new SeekAwareRecordListener<>(recordListener)
-              : new RecordListener<>(recordListener));
+              ? new SeekAwareRecordListener<>(recordListener, properties)
+              : new RecordListener<>(recordListener, properties));
     }
   }
 
@@ -99,6 +100,35 @@ final class AttemptListeners {
       }
     }
     return call.proceed();
+  }
+
+  /**
+   * A {@code @Transactional} method acknowledges before its commit, and the container keeps only a
+   * partition's highest acknowledged offset. Defers the acknowledgment until {@code call} ends, and
+   * drops it after a cluster failure. With {@code MANUAL}, no offset commit precedes that end.
+   */
+  private static void invokeRecordListener(
+      ContainerProperties properties, @Nullable Acknowledgment acknowledgment, Runnable call) {
+    if (!(acknowledgment instanceof AttemptAcknowledgment attempt)
+        || properties.getAckMode() != AckMode.MANUAL
+        || properties.getKafkaAwareTransactionManager() != null
+        || properties.isAsyncAcks()
+        || AsyncAcknowledgments.returnsFuture(properties.getMessageListener())) {
+      call.run();
+      return;
+    }
+    boolean isAborted = false;
+    attempt.setDeferring(true);
+    try {
+      call.run();
+    } catch (RuntimeException failure) {
+      isAborted = ClusterFailures.isClusterFailure(failure);
+      throw failure;
+    } finally {
+      if (!isAborted) {
+        attempt.setDeferring(false);
+      }
+    }
   }
 
   private abstract static class AttemptListener<T, L extends GenericMessageListener<T>>
@@ -187,8 +217,8 @@ final class AttemptListeners {
 
   private static final class SeekAwareRecordListener<K, V> extends RecordListener<K, V>
       implements SeekAwareWrapper<MessageListener<K, V>> {
-    SeekAwareRecordListener(MessageListener<K, V> delegate) {
-      super(delegate);
+    SeekAwareRecordListener(MessageListener<K, V> delegate, ContainerProperties properties) {
+      super(delegate, properties);
     }
   }
 
@@ -202,8 +232,11 @@ final class AttemptListeners {
   private static class RecordListener<K, V>
       extends AttemptListener<ConsumerRecord<K, V>, MessageListener<K, V>>
       implements AcknowledgingConsumerAwareMessageListener<K, V> {
-    RecordListener(MessageListener<K, V> delegate) {
+    private final ContainerProperties properties;
+
+    RecordListener(MessageListener<K, V> delegate, ContainerProperties properties) {
       super(delegate);
+      this.properties = properties;
     }
 
     @Override
@@ -211,7 +244,8 @@ final class AttemptListeners {
         ConsumerRecord<K, V> record,
         @Nullable Acknowledgment acknowledgment,
         @Nullable Consumer<?, ?> consumer) {
-      invokeDelegate(record, beginAttempt(List.of(record), acknowledgment), consumer);
+      Acknowledgment attempt = beginAttempt(List.of(record), acknowledgment);
+      invokeRecordListener(properties, attempt, () -> invokeDelegate(record, attempt, consumer));
     }
   }
 
@@ -251,11 +285,14 @@ final class AttemptListeners {
   private static final class RetryTopicListener<K, V>
       extends KafkaBackoffAwareMessageListenerAdapter<K, V> {
     private final KafkaBackoffAwareMessageListenerAdapter<K, V> adapter;
+    private final ContainerProperties properties;
 
-    RetryTopicListener(KafkaBackoffAwareMessageListenerAdapter<K, V> adapter) {
+    RetryTopicListener(
+        KafkaBackoffAwareMessageListenerAdapter<K, V> adapter, ContainerProperties properties) {
       // Only the overridden method would use the last three arguments.
       super(adapter.getDelegate(), backoffContext -> {}, "", Clock.systemUTC());
       this.adapter = adapter;
+      this.properties = properties;
     }
 
     @Override
@@ -263,7 +300,8 @@ final class AttemptListeners {
         ConsumerRecord<K, V> record,
         @Nullable Acknowledgment acknowledgment,
         @Nullable Consumer<?, ?> consumer) {
-      adapter.onMessage(record, beginAttempt(List.of(record), acknowledgment), consumer);
+      Acknowledgment attempt = beginAttempt(List.of(record), acknowledgment);
+      invokeRecordListener(properties, attempt, () -> adapter.onMessage(record, attempt, consumer));
     }
   }
 }

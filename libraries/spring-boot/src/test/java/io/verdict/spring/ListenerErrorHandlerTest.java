@@ -524,7 +524,6 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("spring-discard-drops-earlier-acknowledgments: offset 1 is never committed")
   void commitsTheAcknowledgmentBeforeAnAbortedRecord() throws InterruptedException {
     recoveringHandler.setSeekAfterError(false);
     factory.setCommonErrorHandler(recoveringHandler);
@@ -534,9 +533,51 @@ class ListenerErrorHandlerTest {
   }
 
   @Test
-  @ExpectedToFail("spring-early-acknowledgment-commits-aborted-offset: offset 2 is committed")
   void commitsNoOffsetThatWasAcknowledgedBeforeTheAbort() throws InterruptedException {
     setAckMode(AckMode.MANUAL);
+    runListener(EarlyAcknowledgmentListener.class, abort, () -> {});
+    assertThat(consumerCommitOffsets).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void commitsNoEarlyAcknowledgmentWithRetryTopics() throws InterruptedException {
+    factory.getContainerProperties().setAckMode(AckMode.MANUAL);
+    factory.setContainerCustomizer(
+        container -> {
+          container.getContainerProperties().setGroupId("charges");
+          addRetryTopicAdapter(container);
+        });
+    runListener(EarlyAcknowledgmentListener.class, abort, () -> {});
+    assertThat(consumerCommitOffsets).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void commitsAnAcknowledgmentBeforeTheListenersOwnFailure() throws InterruptedException {
+    setAckMode(AckMode.MANUAL);
+    runListener(EarlyAcknowledgmentListener.class, new IllegalStateException(), () -> {});
+    assertThat(consumerCommitOffsets).startsWith(2L).endsWith(3L);
+  }
+
+  @Test
+  @ExpectedToFail("spring-early-acknowledgment-commits-aborted-offset: offset 2 is committed")
+  void commitsNoEarlyAcknowledgmentWithManualImmediateAckMode() throws InterruptedException {
+    setAckMode(AckMode.MANUAL_IMMEDIATE);
+    runListener(EarlyAcknowledgmentListener.class, abort, () -> {});
+    assertThat(prematureCommitCount).hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail("spring-discard-drops-earlier-acknowledgments: offset 1 is never committed")
+  void commitsTheAcknowledgmentBeforeAnAbortWithAnAdviceChain() throws InterruptedException {
+    recoveringHandler.setSeekAfterError(false);
+    factory.setCommonErrorHandler(recoveringHandler);
+    factory.getContainerProperties().setAckMode(AckMode.MANUAL);
+    MethodBeforeAdvice advice = (method, arguments, target) -> {};
+    factory.setContainerCustomizer(
+        container -> {
+          container.getContainerProperties().setGroupId("charges");
+          container.getContainerProperties().setAdviceChain(advice);
+        });
     runListener(EarlyAcknowledgmentListener.class, abort, () -> {});
     assertThat(consumerCommitOffsets).containsExactly(1L, 3L);
   }
