@@ -8,6 +8,6 @@
 
 **Cost.** A forgotten librdkafka producer's next batch needs one more retry.
 
-**Limit.** That of the earlier fix: the race would have to recur for the same batch.
+**Limit.** The race [could recur for the same batch](bug-librdkafka-repeated-overtaking-loses-record.md).
 
-**Tests.** `IdempotentSequenceTest.unknownProducerDoesNotOvertakeItsBatchToThePreviousLeader` failed without the fix, for a new and for an expired producer. It also checks that each batch is stored once. `newBatchOfAForgottenProducerIsWritten`, `newBatchBehindAForgottenProducersRetryIsRetriable` and `unknownProducerDoesNotOvertakeItsRefusedBatch` expected the success of the first attempt with a gap, and now require one `NOT_ENOUGH_REPLICAS` before it. The tester's script waits 26 minutes for an expiration, and was not rerun.
+**Tests.** `IdempotentSequenceTest.unknownProducerDoesNotOvertakeItsBatchToThePreviousLeader` failed without the fix, for a new and for an expired producer. It also checks that each batch is stored once. `newBatchOfAForgottenProducerIsWritten`, `newBatchBehindAForgottenProducersRetryIsRetriable` and `unknownProducerDoesNotOvertakeItsRefusedBatch` expected the success of the first attempt with a gap, and now require one `NOT_ENOUGH_REPLICAS` before it. An independent reviewer approved that, and lost no record in 11 rounds of the real case, against 26 in 5 rounds without the fix.

@@ -110,6 +110,22 @@ class IdempotentSequenceTest {
     checkBatchesAreStoredInOrder(awaitSuccessor(previous), sequence);
   }
 
+  @Test
+  void unknownProducerDoesNotOvertakeAgainAfterTheLeaderReturns() {
+    writeBatchAndExpireProducer();
+    producerId = 6;
+    SimulatedNode leader = getLeader();
+    assertThat(sendBatch(leader, 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+    leader.getProcess().pauseFor(ofSeconds(10));
+    awaitSuccessor(leader);
+    scenario.runFor(ofSeconds(10));
+    scenario.waitUntil(ofSeconds(150), () -> leader.equals(getLeader()));
+    scenario.runFor(ofSeconds(1));
+
+    checkBatchesAreStoredInOrder(leader, 0);
+  }
+
   /** Sends {@code sequence + 1} before {@code sequence}, for a producer that the leader lacks. */
   private void checkBatchesAreStoredInOrder(SimulatedNode leader, int sequence) {
     assertThat(sendBatch(leader, sequence + 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);

@@ -36,7 +36,14 @@ final class BatchPipelines implements ConnectionAttachment {
 
   /** The first batch whose gap got a retriable error. A pipeline's batches share one instance. */
   private static final class RetriedGap {
+    /** After a change of leader, the same batch can overtake its predecessor again. */
+    private final int leaderEpoch;
+
     private @Nullable BatchSequence sequence;
+
+    RetriedGap(int leaderEpoch) {
+      this.leaderEpoch = leaderEpoch;
+    }
   }
 
   /** A batch of an idempotent or transactional producer. */
@@ -44,12 +51,17 @@ final class BatchPipelines implements ConnectionAttachment {
     private final PipelineKey key;
     private final BatchSequence sequence;
     private final boolean mayOvertakeOtherConnection;
-    private RetriedGap retriedGap = new RetriedGap();
+    private RetriedGap retriedGap;
     private @Nullable Batch predecessor;
     private boolean isInDoubt = true;
     private boolean isStored;
 
-    private Batch(PipelineKey key, BatchSequence sequence, boolean mayOvertakeOtherConnection) {
+    private Batch(
+        PipelineKey key,
+        BatchSequence sequence,
+        int leaderEpoch,
+        boolean mayOvertakeOtherConnection) {
+      retriedGap = new RetriedGap(leaderEpoch);
       this.key = key;
       this.sequence = sequence;
       this.mayOvertakeOtherConnection = mayOvertakeOtherConnection;
@@ -94,7 +106,7 @@ final class BatchPipelines implements ConnectionAttachment {
 
   /** Returns null for a batch that has no sequence, or whose topic cannot exist. */
   @Nullable Batch addBatch(
-      PartitionKey partition, byte[] records, boolean mayOvertakeOtherConnection) {
+      PartitionKey partition, byte[] records, int leaderEpoch, boolean mayOvertakeOtherConnection) {
     BatchSequence sequence = BatchSequence.fromBatch(records);
     if (sequence == null || partition.topicName().length() > MAX_TOPIC_NAME_LENGTH) {
       return null;
@@ -103,12 +115,14 @@ final class BatchPipelines implements ConnectionAttachment {
         new Batch(
             new PipelineKey(sequence.producerId(), partition),
             sequence,
+            leaderEpoch,
             mayOvertakeOtherConnection);
     Batch previous = lastBatches.put(batch.key, batch);
     if (previous != null && sequence.isAfter(previous.sequence)) {
       batch.predecessor = previous;
     }
     if (previous != null
+        && previous.retriedGap.leaderEpoch == leaderEpoch
         && (batch.predecessor != null || sequence.equals(previous.retriedGap.sequence))) {
       batch.retriedGap = previous.retriedGap;
     }

@@ -2,6 +2,7 @@ package io.verdict.server.kafka.produce;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.Decision;
@@ -113,11 +114,13 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         PartitionKey key = new PartitionKey(topic.name(), topic.topicId(), partition.index());
         int groupId = key.findGroupId(loop.getMetadata());
         byte[] batch = copyBatch(partition);
+        PartitionMetadata metadata = loop.getMetadata().getPartition(groupId);
         // In a transaction, a reported gap causes an abort instead of duplicates.
         BatchPipelines.Batch pipelined =
             pipelines.addBatch(
                 key,
                 batch,
+                metadata == null ? Leadership.NO_EPOCH : metadata.leaderEpoch(),
                 /* mayOvertakeOtherConnection= */ connection.isLibrdkafka()
                     && !RecordBatches.isTransactional(batch));
         Consumer<Result> callback =
