@@ -240,9 +240,6 @@ class LearnerRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recover-trusts-metadata-without-quorum: no metadata leader confirms the placement",
-      withExceptions = AssertionError.class)
   void keepsAMovedPartitionWhileTheMetadataLogHasNoQuorum() {
     List<SimulatedNode> hosts = createTopic(3, "delete");
     List<SimulatedNode> controllers = scenario.cluster.controllers;

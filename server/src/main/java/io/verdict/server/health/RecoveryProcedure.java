@@ -156,6 +156,13 @@ public final class RecoveryProcedure {
   /** Recovers what {@link #examineCluster} lists, and the groups on brokers that it cannot know. */
   public Findings recoverCluster() throws IOException {
     Findings findings = examineCluster();
+    if (!isPlacementOutdated
+        && listGroupIds(findings.survivors()).stream().anyMatch(GroupIds::isPartition)) {
+      // Without a quorum, every answering controller may lack a move. This commits an empty entry.
+      requireUpgradedNodes();
+      recreatePartitions(List.of());
+      findings = examineCluster();
+    }
     List<AffectedPartition> unknownPartitions = List.of();
     if (includesMetadata(findings.survivors()) || !findings.lostPartitions().isEmpty()) {
       requireUpgradedNodes();
