@@ -434,6 +434,23 @@ class TransactionalOffsetTest {
     assertRefused(commitAcrossARejoin(producer));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "native-static-replacement-duplicates: the join is that of an unknown member",
+      withExceptions = AssertionError.class)
+  void refusesATransactionAcrossAReplacementOfItsStaticMember() {
+    VerdictProducer<String, String> producer = openProducerOfStaticMember();
+    Transaction transaction = producer.beginTransaction();
+    sendStaticOffset(producer, transaction, 0, 10);
+    sendStaticHeartbeat(-2);
+    sendStaticHeartbeat("replacement", 0);
+    sendStaticHeartbeat("replacement", -2);
+    staticMemberEpoch = sendStaticHeartbeat(0);
+    sendStaticOffset(producer, transaction, 0, 11);
+
+    assertRefused(fixture.awaitResult(producer.commitTransactionAsync(transaction)));
+  }
+
   private Outcome commitAcrossAResubscription(VerdictProducer<String, String> producer) {
     Transaction transaction = producer.beginTransaction();
     sendStaticOffset(producer, transaction, 0, 10);
@@ -491,10 +508,14 @@ class TransactionalOffsetTest {
 
   /** Joins with epoch 0, or leaves with epoch -2. Returns the member's new epoch. */
   private int sendStaticHeartbeat(int memberEpoch) {
+    return sendStaticHeartbeat("static", memberEpoch);
+  }
+
+  private int sendStaticHeartbeat(String memberId, int memberEpoch) {
     var request =
         new ConsumerGroupHeartbeatRequestData()
             .setGroupId(GROUP)
-            .setMemberId("static")
+            .setMemberId(memberId)
             .setInstanceId("instance")
             .setMemberEpoch(memberEpoch)
             .setRebalanceTimeoutMs((int) STATIC_POLL_INTERVAL.toMillis())
