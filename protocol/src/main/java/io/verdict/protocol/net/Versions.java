@@ -9,7 +9,8 @@ public final class Versions {
   public static final int V1 = 1;
   public static final int V2 = 2;
   public static final int V3 = 3;
-  public static final int LATEST = V3;
+  public static final int V4 = 4;
+  public static final int LATEST = V4;
 
   private Versions() {}
 }
