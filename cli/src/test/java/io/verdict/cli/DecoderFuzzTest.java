@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.MalformedDataException;
+import io.verdict.protocol.net.Versions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,8 +52,8 @@ class DecoderFuzzTest {
       }
       T value = decodeInput(codec, input);
       if (value != null) {
-        byte[] encoded = codec.encode(value);
-        assertThat(codec.encode(codec.decode(encoded))).isEqualTo(encoded);
+        byte[] encoded = codec.encode(value, Versions.LATEST);
+        assertThat(codec.encode(codec.decode(encoded), Versions.LATEST)).isEqualTo(encoded);
         accepted.add(input);
       }
     }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares every stored and transmitted type with {@code formats.txt}. {@code -Dregenerate} adds
- * new types, tags and constants to that file, and never accepts a change to a listed one.
+ * new types, tags, tagged fields and constants to that file, and accepts no other change.
  */
 class FormatCompatibilityTest {
   private static final Path LISTING = Path.of("src/test/resources/formats.txt");
@@ -39,7 +39,7 @@ class FormatCompatibilityTest {
           .forEach(
               (name, listed) ->
                   assertThat(current.getOrDefault(name, "removed()"))
-                      .as("%s; add a record with a new @Tag instead of changing this one", name)
+                      .as("%s; append a @TaggedField, or add a record with a new @Tag", name)
                       .matches(actual -> isCompatible(listed, actual), listed));
     }
     if (Boolean.getBoolean("regenerate")) {
@@ -55,6 +55,10 @@ class FormatCompatibilityTest {
           """
           record(int a)   | record(int a)         | true
           record(int a)   | record(int a, int b)  | false
+          record(int a)   | record(int a, @1 int b) | true
+          record()        | record(@1 int b)      | true
+          record(@1 int a) | record(@2 int a)     | false
+          record(@1 int a) | record()             | false
           enum(A, B)      | enum(A, B, C)         | true
           enum(A, B)      | enum(A, C, B)         | false
           enum(A, B)      | enum(A, BC)           | false
@@ -68,6 +72,10 @@ class FormatCompatibilityTest {
   private static boolean isCompatible(String listed, String actual) {
     if (listed.startsWith("union") && actual.startsWith("union")) {
       return splitMembers(actual).containsAll(splitMembers(listed));
+    }
+    if (listed.startsWith("record")) {
+      return actual.equals(listed)
+          || actual.startsWith(listed.replace(")", listed.equals("record()") ? "@" : ", @"));
     }
     return actual.equals(listed)
         || (listed.startsWith("enum") && actual.startsWith(listed.replace(")", ", ")));

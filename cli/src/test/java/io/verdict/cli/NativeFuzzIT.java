@@ -22,6 +22,7 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.MetadataImage;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.security.Authorizer;
 import io.verdict.server.security.MessageGuard;
@@ -114,7 +115,8 @@ class NativeFuzzIT {
           completeHandshake(socket);
           socket
               .getOutputStream()
-              .write(mutateBytes(createFrame(MessageCodec.INSTANCE.encode(message))));
+              .write(
+                  mutateBytes(createFrame(MessageCodec.INSTANCE.encode(message, Versions.LATEST))));
         }
         socket.shutdownOutput();
         socket.getInputStream().readAllBytes();

@@ -3,6 +3,7 @@ package io.verdict.protocol.codec;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Reads untrusted bytes. Every failure is a {@link MalformedDataException}. */
 public final class ByteReader {
@@ -13,6 +14,8 @@ public final class ByteReader {
   private final int limit;
   private int position;
   private int nestingDepth;
+  private int endedRecordCount;
+  private @Nullable FieldSection fieldSection;
 
   ByteReader(byte[] array, int offset, int length) {
     this.array = array;
@@ -24,6 +27,43 @@ public final class ByteReader {
     return limit - position;
   }
 
+  /** Reads a value that takes all remaining bytes, with its field section if it has one. */
+  @Nullable Object readRootValue(Format format, String name) {
+    int markerEnd = position + FieldSection.MARKER.length;
+    if (markerEnd <= limit
+        && array[position] == FieldSection.MARKER[0]
+        && array[position + 1] == FieldSection.MARKER[1]
+        && format.startsWithVarint()) {
+      position = markerEnd;
+      fieldSection = new FieldSection(readSlice());
+    }
+    Object value = format.read(this);
+    if (position < limit) {
+      throw new MalformedDataException(getRemainingBytes() + " unexpected bytes follow " + name);
+    }
+    if (fieldSection != null) {
+      fieldSection.skipRemainingFields();
+    }
+    return value;
+  }
+
+  /**
+   * Returns a reader of a field of the current record, whose untagged components have been read.
+   */
+  @Nullable ByteReader findTaggedField(int tag) {
+    ByteReader field = fieldSection == null ? null : fieldSection.findField(endedRecordCount, tag);
+    if (field != null) {
+      field.nestingDepth = nestingDepth;
+    }
+    return field;
+  }
+
+  /** Reads a length, and returns a reader of that many following bytes. */
+  ByteReader readSlice() {
+    int length = readLength();
+    return new ByteReader(array, advancePosition(length), length);
+  }
+
   /** Bounds the stack depth that a recursive type can reach. */
   void enterRecord() {
     if (++nestingDepth > MAX_NESTING_DEPTH) {
@@ -33,6 +73,7 @@ public final class ByteReader {
 
   void exitRecord() {
     nestingDepth--;
+    endedRecordCount++;
   }
 
   public boolean readBoolean() {

@@ -1,5 +1,7 @@
 package io.verdict.protocol.codec;
 
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.net.Versions;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -15,21 +17,36 @@ public final class ByteWriter {
   static final VarHandle FIXED_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  /** In place of the reader's version, it makes a tagged field an error. */
+  static final int UNKNOWN_VERSION = 0;
+
+  private static final byte[] EMPTY_SECTION = {};
   private static final int INITIAL_CAPACITY = 1024;
+  private static final int FIELD_CAPACITY = 32;
   private static final int MAX_RETAINED_CAPACITY = 2 << 20;
   private static final int MAX_VARINT_BYTES = 10;
 
-  private byte[] array = new byte[INITIAL_CAPACITY];
+  private byte[] array;
   private int size;
   private final @Nullable Consumer<ByteBuffer> sink;
 
+  // The state of the current root value.
+  private int readerVersion;
+  private int endedRecordCount;
+  private @Nullable ByteWriter taggedFields;
+
   public ByteWriter() {
-    sink = null;
+    this(null, INITIAL_CAPACITY);
   }
 
   /** Creates a writer that passes its contents to {@code sink} instead of growing. */
   ByteWriter(Consumer<ByteBuffer> sink) {
+    this(sink, INITIAL_CAPACITY);
+  }
+
+  private ByteWriter(@Nullable Consumer<ByteBuffer> sink, int capacity) {
     this.sink = sink;
+    this.array = new byte[capacity];
   }
 
   /** Returns the backing array, which is valid until the next write or {@link #clear}. */
@@ -47,6 +64,73 @@ public final class ByteWriter {
     if (array.length > MAX_RETAINED_CAPACITY) {
       array = new byte[INITIAL_CAPACITY];
     }
+  }
+
+  /** Appends a value, after its field section if it has one. This writer must have no sink. */
+  void writeRootValue(Format format, Object value, int version) {
+    int start = size;
+    byte[] section = writeUntaggedPart(format, value, version);
+    if (section.length > 0) {
+      reserveBytes(section.length);
+      System.arraycopy(array, start, array, start + section.length, size - start);
+      System.arraycopy(section, 0, array, start, section.length);
+      size += section.length;
+    }
+  }
+
+  /**
+   * Appends a value without its tagged fields, and returns its field section, which may be empty.
+   */
+  byte[] writeUntaggedPart(Format format, Object value, int version) {
+    readerVersion = version;
+    endedRecordCount = 0;
+    taggedFields = null;
+    format.write(this, value);
+    return takeFieldSection(format);
+  }
+
+  private byte[] takeFieldSection(Format format) {
+    ByteWriter fields = taggedFields;
+    if (fields == null) {
+      return EMPTY_SECTION;
+    }
+    taggedFields = null;
+    if (!format.startsWithVarint()) {
+      throw new InvariantViolation(
+          "A value that starts with a byte, a double or a UUID cannot have tagged fields");
+    }
+    ByteWriter section = new ByteWriter(null, FIELD_CAPACITY);
+    for (byte markerByte : FieldSection.MARKER) {
+      section.writeByte(markerByte);
+    }
+    section.writeBytes(fields.copyBytes());
+    return section.copyBytes();
+  }
+
+  /** Adds a field of the current record, whose untagged components have been written. */
+  void writeTaggedField(int tag, Format format, Object value) {
+    if (readerVersion == UNKNOWN_VERSION) {
+      throw new IllegalArgumentException(
+          "Tagged field " + tag + " is set, so Codec.encode needs the reader's version");
+    }
+    if (readerVersion >= Versions.V4) {
+      ByteWriter field = new ByteWriter(null, FIELD_CAPACITY);
+      field.writeRootValue(format, value, readerVersion);
+      if (taggedFields == null) {
+        taggedFields = new ByteWriter(null, FIELD_CAPACITY);
+      }
+      taggedFields.writeUnsigned(endedRecordCount);
+      taggedFields.writeUnsigned(tag);
+      taggedFields.writeBytes(field.copyBytes());
+    }
+  }
+
+  void exitRecord() {
+    endedRecordCount++;
+  }
+
+  byte[] copyBytes() {
+    return Arrays.copyOf(array, size);
   }
 
   public void writeBoolean(boolean value) {

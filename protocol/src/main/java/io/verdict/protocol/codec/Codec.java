@@ -3,7 +3,6 @@ package io.verdict.protocol.codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,8 +12,8 @@ import java.util.function.Consumer;
  * A thread-safe binary codec, derived from the declaration of {@code T}.
  *
  * <ul>
- *   <li>A record is its components in declaration order, without names. To change a released
- *       record, add another one with a new {@link Tag}.
+ *   <li>A record is its components in declaration order, without names. A released record can only
+ *       gain a {@link TaggedField}.
  *   <li>A sealed interface is the {@link Tag} of a permitted record, then that record.
  *   <li>An enum is its ordinal, so constants may only be appended.
  *   <li>{@code short}, {@code int} and {@code long} are zigzag varints, and share one encoding.
@@ -62,36 +61,54 @@ public final class Codec<T> {
     return new Codec<>(type, new FormatResolver().resolveUnion(type, familiesByNumber));
   }
 
+  /** Encodes a value that has no {@link TaggedField} set, which every version can decode. */
   public byte[] encode(T value) {
+    return encode(value, ByteWriter.UNKNOWN_VERSION);
+  }
+
+  /**
+   * Encodes a value for a reader of {@code version}: the wire version of a message's receiver, or
+   * the cluster version for stored data. Below version 4, tagged fields are omitted.
+   */
+  public byte[] encode(T value, int version) {
     ByteWriter writer = WRITERS.get();
     try {
-      format.write(writer, value);
-      return Arrays.copyOf(writer.getArray(), writer.getSize());
+      encode(value, version, writer);
+      return writer.copyBytes();
     } finally {
       writer.clear();
     }
+  }
+
+  /** As {@link #encode(Object, int)}, but appends the result to {@code writer}. */
+  public void encode(T value, int version, ByteWriter writer) {
+    writer.writeRootValue(format, value, version);
   }
 
   /**
    * As {@link #encode(Object)}, in two passes, without a buffer of up to twice the result's size.
    */
   public byte[] encodeLargeValue(T value) {
+    return encodeLargeValue(value, ByteWriter.UNKNOWN_VERSION);
+  }
+
+  /** As {@link #encode(Object, int)}, in two passes. */
+  public byte[] encodeLargeValue(T value, int version) {
     int[] sizeBytes = {0};
-    writeToSink(value, part -> sizeBytes[0] = Math.addExact(sizeBytes[0], part.remaining()));
-    byte[] encoded = new byte[sizeBytes[0]];
-    writeToSink(value, ByteBuffer.wrap(encoded)::put);
+    byte[] section =
+        writeToSink(
+            value, version, part -> sizeBytes[0] = Math.addExact(sizeBytes[0], part.remaining()));
+    byte[] encoded = new byte[Math.addExact(section.length, sizeBytes[0])];
+    writeToSink(value, version, ByteBuffer.wrap(encoded).put(section)::put);
     return encoded;
   }
 
-  private void writeToSink(T value, Consumer<ByteBuffer> sink) {
+  /** Returns the field section, which {@code sink} does not receive. */
+  private byte[] writeToSink(T value, int version, Consumer<ByteBuffer> sink) {
     ByteWriter writer = new ByteWriter(sink);
-    format.write(writer, value);
+    byte[] section = writer.writeUntaggedPart(format, value, version);
     writer.flushToSink();
-  }
-
-  /** Appends {@code value} to {@code writer}. */
-  public void encode(T value, ByteWriter writer) {
-    format.write(writer, value);
+    return section;
   }
 
   public T decode(byte[] source) {
@@ -109,15 +126,10 @@ public final class Codec<T> {
   public T decode(byte[] source, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, source.length);
     ByteReader reader = new ByteReader(source, offset, length);
-    Object value = Objects.requireNonNull(format.read(reader));
-    if (reader.getRemainingBytes() > 0) {
-      throw new MalformedDataException(
-          reader.getRemainingBytes() + " unexpected bytes follow " + type.getSimpleName());
-    }
-    return type.cast(value);
+    return type.cast(Objects.requireNonNull(reader.readRootValue(format, type.getSimpleName())));
   }
 
-  /** Decodes the start of {@code source}, and ignores the bytes after it. */
+  /** Decodes the start of {@code source}, which has no tagged fields, and ignores the rest. */
   public T decodePrefix(byte[] source) {
     return type.cast(Objects.requireNonNull(format.read(new ByteReader(source, 0, source.length))));
   }

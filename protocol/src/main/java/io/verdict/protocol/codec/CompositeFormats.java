@@ -48,6 +48,11 @@ final class CompositeFormats {
     }
 
     @Override
+    public boolean startsWithVarint() {
+      return proxyFormat.startsWithVarint();
+    }
+
+    @Override
     public String describeType(Map<String, String> definitions) {
       return proxyFormat.describeType(definitions);
     }

@@ -85,7 +85,7 @@ final class FormatResolver {
       recordFormats.put(type, format);
       for (RecordComponent component : type.getRecordComponents()) {
         try {
-          format.addComponent(component, resolveAnnotatedType(component.getAnnotatedType()));
+          format.addComponent(component, resolveComponent(component));
         } catch (IllegalArgumentException cause) {
           throw new IllegalArgumentException(
               getName(type) + "." + component.getName() + ": " + cause.getMessage(), cause);
@@ -93,6 +93,18 @@ final class FormatResolver {
       }
     }
     return format;
+  }
+
+  private Format resolveComponent(RecordComponent component) {
+    Format format = resolveAnnotatedType(component.getAnnotatedType());
+    TaggedField field = component.getAnnotation(TaggedField.class);
+    if (field == null) {
+      return format;
+    }
+    if (field.value() < 0 || field.value() > MAX_TAG) {
+      throw new IllegalArgumentException("@TaggedField must be from 0 to " + MAX_TAG);
+    }
+    return TaggedFieldFormat.createFormat(field.value(), format);
   }
 
   private Format resolveAnnotatedType(AnnotatedType annotatedType) {

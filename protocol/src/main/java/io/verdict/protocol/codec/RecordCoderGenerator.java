@@ -87,6 +87,9 @@ final class RecordCoderGenerator {
       } else {
         emitFormat(code, index);
         emitWriterAndComponent(code, components[index]);
+        if (type.isPrimitive()) {
+          emitBoxing(code, type);
+        }
         emitCall(code, Format.class, "write", WRITE_TYPE);
       }
     }
@@ -108,7 +111,11 @@ final class RecordCoderGenerator {
         emitFormat(code, index);
         code.visitVarInsn(Opcodes.ALOAD, 1);
         emitCall(code, Format.class, "read", READ_TYPE);
-        code.visitTypeInsn(Opcodes.CHECKCAST, getInternalName(type));
+        Class<?> boxedType = getBoxedType(type);
+        code.visitTypeInsn(Opcodes.CHECKCAST, getInternalName(boxedType));
+        if (type.isPrimitive()) {
+          emitCall(code, boxedType, type.getName() + "Value", methodType(type));
+        }
       }
     }
     emitCall(code, recordType, "<init>", methodType(void.class, types));
@@ -120,6 +127,20 @@ final class RecordCoderGenerator {
     code.visitVarInsn(Opcodes.ALOAD, 2);
     code.visitTypeInsn(Opcodes.CHECKCAST, getInternalName(recordType));
     emitCall(code, recordType, component.getName(), methodType(component.getType()));
+  }
+
+  private static void emitBoxing(MethodVisitor code, Class<?> primitiveType) {
+    Class<?> boxedType = getBoxedType(primitiveType);
+    code.visitMethodInsn(
+        Opcodes.INVOKESTATIC,
+        getInternalName(boxedType),
+        "valueOf",
+        methodType(boxedType, primitiveType).descriptorString(),
+        /* isInterface= */ false);
+  }
+
+  private static Class<?> getBoxedType(Class<?> type) {
+    return methodType(type).wrap().returnType();
   }
 
   private static void emitFormat(MethodVisitor code, int index) {

@@ -8,11 +8,14 @@ import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** A record's components in declaration order, or one zero byte if it has none. */
+/** A record's untagged components in declaration order, or one zero byte if it has none. */
 final class RecordFormat implements Format {
   private final String name;
   private final Class<?> type;
   private final List<Component> components = new ArrayList<>();
+
+  private int untaggedCount;
+  private int lastTag = -1;
 
   /** Generated on first use. It is immutable, so threads may race to set it. */
   private @Nullable RecordCoder coder;
@@ -26,17 +29,25 @@ final class RecordFormat implements Format {
 
   /** Components are added after construction because a record may contain its own type. */
   void addComponent(RecordComponent declaration, Format format) {
+    if (format instanceof TaggedFieldFormat field && field.tag() > lastTag) {
+      lastTag = field.tag();
+    } else if (lastTag < 0) {
+      untaggedCount++;
+    } else {
+      throw new IllegalArgumentException(
+          "Only a @TaggedField above " + lastTag + " may follow that tag");
+    }
     components.add(new Component(declaration, format));
   }
 
   @Override
   public void write(ByteWriter writer, Object value) {
-    if (components.isEmpty()) {
+    if (untaggedCount == 0) {
       writer.writeUnsigned(0);
-      return;
     }
     try {
       getCoder().writeComponents(writer, value);
+      writer.exitRecord();
     } catch (RuntimeException cause) {
       throw new InvariantViolation("Cannot encode " + name + ": " + cause.getMessage(), cause);
     }
@@ -44,7 +55,7 @@ final class RecordFormat implements Format {
 
   @Override
   public Object read(ByteReader reader) {
-    if (components.isEmpty()) {
+    if (untaggedCount == 0) {
       reader.readIndex(1);
     }
     try {
@@ -55,6 +66,11 @@ final class RecordFormat implements Format {
     } catch (RuntimeException cause) {
       throw new MalformedDataException("Invalid " + name + ": " + cause.getMessage(), cause);
     }
+  }
+
+  @Override
+  public boolean startsWithVarint() {
+    return untaggedCount == 0 || components.get(0).format.startsWithVarint();
   }
 
   @Override

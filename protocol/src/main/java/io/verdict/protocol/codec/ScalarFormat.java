@@ -62,6 +62,11 @@ enum ScalarFormat implements Format {
   }
 
   @Override
+  public boolean startsWithVarint() {
+    return this != BYTE && this != DOUBLE && this != UNIQUE_ID;
+  }
+
+  @Override
   public String describeType(Map<String, String> definitions) {
     return type.getSimpleName();
   }

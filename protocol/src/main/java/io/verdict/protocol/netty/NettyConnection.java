@@ -25,6 +25,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Network;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Credentials;
 import io.verdict.protocol.trace.Tracer;
 import java.io.IOException;
@@ -134,7 +135,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     Tracer.recordSend(message);
     ByteWriter writer = loop.encodeBuffer;
     writer.clear();
-    MessageCodec.INSTANCE.encode(message, writer);
+    MessageCodec.INSTANCE.encode(
+        message, peer == null ? Versions.LATEST : peer.wireVersion(), writer);
     int messageBytes = writer.getSize();
     TransportRules.checkMessageSize(message, messageBytes);
     if (getUnsentBytes() + messageBytes > TransportRules.MAX_UNSENT_BYTES) {
@@ -389,9 +391,24 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private void completeHandshake(Peer remotePeer) {
     cancelHandshakeTimer();
     peer = remotePeer;
+    if (remotePeer.wireVersion() < Versions.LATEST) {
+      reencodeQueuedMessages();
+    }
     socket = SocketTransport.findPlainSocket(requireNonNull(channel), this);
     loop.addFlushTask(flushTask);
     handler.onOpen(this);
+  }
+
+  /** Messages that were sent before the handshake may have fields that the peer cannot decode. */
+  private void reencodeQueuedMessages() {
+    ByteBuf queued = sendBuffer;
+    if (queued != null) {
+      sendBuffer = null;
+      while (queued.isReadable()) {
+        send(MessageCodec.INSTANCE.decode(queued.readSlice(queued.readInt())));
+      }
+      loop.sendBuffers.releaseBuffer(queued);
+    }
   }
 
   private long getUnsentBytes() {

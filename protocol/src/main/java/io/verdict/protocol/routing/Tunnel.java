@@ -89,10 +89,11 @@ final class Tunnel implements Connection {
 
   @Override
   public void send(Message message) {
-    if (closed) {
+    if (closed || !carrier.isOpen()) {
       return;
     }
-    byte[] encoded = MessageCodec.INSTANCE.encode(message);
+    // The carrier's other end decodes the message. A relay encodes it again for the next hop.
+    byte[] encoded = MessageCodec.INSTANCE.encode(message, carrier.getPeer().wireVersion());
     if (encoded.length > MAX_MESSAGE_BYTES) {
       closeTunnel(CloseReason.LOST, "a message of " + encoded.length + " bytes exceeds a tunnel");
     } else if (peer != null && peer.node() == null && !carrier.isWritable()) {

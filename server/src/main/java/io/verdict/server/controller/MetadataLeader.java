@@ -137,7 +137,7 @@ final class MetadataLeader {
   void onAdminRequest(Connection connection, AdminRequest request, RequestOrder order) {
     long deadlineNanos = loop.getMonotonicNanos() + MILLISECONDS.toNanos(request.timeoutMillis());
     QueuedRequest queued = new QueuedRequest(connection, request, order, deadlineNanos);
-    if (OPERATION_CODEC.encode(request.operation()).length > MAX_OPERATION_BYTES) {
+    if (OPERATION_CODEC.encode(request.operation(), Versions.LATEST).length > MAX_OPERATION_BYTES) {
       sendResponse(
           queued,
           ErrorCode.LIMIT_EXCEEDED,
@@ -485,7 +485,8 @@ final class MetadataLeader {
     pendingIndex =
         replica.appendEntry(
             MetadataRecord.CODEC.encode(
-                new MetadataRecord.Entry(requestId, new MetadataDelta(changes))));
+                new MetadataRecord.Entry(requestId, new MetadataDelta(changes)),
+                state.getImage().getClusterVersion()));
   }
 
   /** An answer that appends nothing could come from the stale state of a deposed leader. */

@@ -63,7 +63,8 @@ final class MetadataState {
   byte[] createSnapshot() {
     return MetadataRecord.CODEC.encode(
         new MetadataRecord.State(
-            image.getVersion(), List.copyOf(recentRequestIds), image.createSnapshot()));
+            image.getVersion(), List.copyOf(recentRequestIds), image.createSnapshot()),
+        image.getClusterVersion());
   }
 
   void restoreSnapshot(byte[] bytes) {

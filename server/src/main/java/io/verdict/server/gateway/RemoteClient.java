@@ -63,7 +63,9 @@ public final class RemoteClient implements Connection {
   @Override
   public void send(Message message) {
     sendResponse(
-        gateway, new ClientResponse(identity.clientId(), MessageCodec.INSTANCE.encode(message)));
+        gateway,
+        new ClientResponse(
+            identity.clientId(), MessageCodec.INSTANCE.encode(message, peer.wireVersion())));
   }
 
   static void sendResponse(Connection gateway, ClientResponse response) {

@@ -62,7 +62,7 @@ public final class MetadataFeed {
 
   /** Records the delta that took the image from {@code baseVersion} to its current version. */
   public void addDelta(long baseVersion, MetadataDelta delta) {
-    byte[] bytes = MetadataDelta.CODEC.encode(delta);
+    byte[] bytes = MetadataDelta.CODEC.encode(delta, image.getClusterVersion());
     deltasByBaseVersion.put(
         baseVersion, new MetadataUpdate(baseVersion, image.getVersion(), bytes));
     deltaBytes += bytes.length;
@@ -121,7 +121,9 @@ public final class MetadataFeed {
                       MetadataDelta.CODEC.decode(update.delta()).limitToVersion(peer.wireVersion()),
                       peer.wireVersion());
           return new MetadataUpdate(
-              update.baseVersion(), update.version(), MetadataDelta.CODEC.encode(visible));
+              update.baseVersion(),
+              update.version(),
+              MetadataDelta.CODEC.encode(visible, peer.wireVersion()));
         });
   }
 
@@ -129,7 +131,9 @@ public final class MetadataFeed {
     if (snapshot == null || snapshot.version() != image.getVersion()) {
       snapshot =
           new MetadataUpdate(
-              0, image.getVersion(), MetadataDelta.CODEC.encode(image.createSnapshot()));
+              0,
+              image.getVersion(),
+              MetadataDelta.CODEC.encode(image.createSnapshot(), image.getClusterVersion()));
     }
     return snapshot;
   }

@@ -12,6 +12,7 @@ import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.net.TransportRules;
+import io.verdict.protocol.net.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,7 +72,7 @@ final class SimulatedConnection implements Connection {
     if (closed) {
       return;
     }
-    byte[] bytes = MessageCodec.INSTANCE.encode(message);
+    byte[] bytes = MessageCodec.INSTANCE.encode(message, Versions.LATEST);
     TransportRules.checkMessageSize(message, bytes.length);
     simulator.addToTrace(Arrays.hashCode(bytes));
     long extraDelayNanos =
