@@ -6,7 +6,7 @@
 
   <groupId>io.verdict</groupId>
   <artifactId>verdict-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
 
   <name>Verdict</name>
@@ -352,6 +352,7 @@
             <version>3.12.0</version>
             <configuration>
               <skip>${internal.module}</skip>
+              <excludePackageNames>*.internal:*.internal.*</excludePackageNames>
               <doclint>all,-missing</doclint>
               <quiet>true</quiet>
               <detectOfflineLinks>false</detectOfflineLinks>

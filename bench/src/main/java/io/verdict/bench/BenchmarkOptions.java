@@ -1,5 +1,6 @@
 package io.verdict.bench;
 
+import io.verdict.bench.driver.DriverType;
 import io.verdict.protocol.net.Address;
 import java.nio.file.Path;
 import java.util.List;

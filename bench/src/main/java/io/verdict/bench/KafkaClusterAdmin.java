@@ -1,6 +1,8 @@
 package io.verdict.bench;
 
-import io.verdict.bench.Workload.Topic;
+import io.verdict.bench.driver.ClusterAdmin;
+import io.verdict.bench.workload.Workload;
+import io.verdict.bench.workload.Workload.Topic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,10 @@
 package io.verdict.bench;
 
-import io.verdict.bench.ControlMessage.Counts;
-import io.verdict.bench.Progress.Phase;
+import io.verdict.bench.driver.ClusterAdmin;
+import io.verdict.bench.load.ControlMessage.Counts;
+import io.verdict.bench.report.Progress;
+import io.verdict.bench.report.Progress.Phase;
+import io.verdict.bench.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,10 @@
 package io.verdict.bench;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.verdict.bench.ControlMessage.Hello;
-import io.verdict.bench.LoadProcess.Launch;
+import io.verdict.bench.load.ControlMessage.Hello;
+import io.verdict.bench.load.LoadProcess;
+import io.verdict.bench.load.LoadProcess.Launch;
+import io.verdict.bench.workload.Workload;
 import io.verdict.protocol.net.Address;
 import java.io.IOException;
 import java.io.OutputStream;

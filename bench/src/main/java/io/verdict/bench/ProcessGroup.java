@@ -1,10 +1,13 @@
 package io.verdict.bench;
 
-import io.verdict.bench.ControlMessage.ConsumerTask;
-import io.verdict.bench.ControlMessage.Done;
-import io.verdict.bench.ControlMessage.Failure;
-import io.verdict.bench.ControlMessage.Hello;
-import io.verdict.bench.ControlMessage.Prepare;
+import io.verdict.bench.load.ControlChannel;
+import io.verdict.bench.load.ControlMessage.ConsumerTask;
+import io.verdict.bench.load.ControlMessage.Done;
+import io.verdict.bench.load.ControlMessage.Failure;
+import io.verdict.bench.load.ControlMessage.Hello;
+import io.verdict.bench.load.ControlMessage.Prepare;
+import io.verdict.bench.load.LoadProcess;
+import io.verdict.bench.workload.Workload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ServerSocket;

@@ -1,15 +1,17 @@
 package io.verdict.bench;
 
-import io.verdict.bench.ControlMessage.ClockReading;
-import io.verdict.bench.ControlMessage.Counts;
-import io.verdict.bench.ControlMessage.Done;
-import io.verdict.bench.ControlMessage.Finish;
-import io.verdict.bench.ControlMessage.Finished;
-import io.verdict.bench.ControlMessage.GetCounts;
-import io.verdict.bench.ControlMessage.Hello;
-import io.verdict.bench.ControlMessage.ReadClock;
-import io.verdict.bench.ControlMessage.Start;
-import io.verdict.bench.ControlMessage.StreamSize;
+import io.verdict.bench.load.ControlChannel;
+import io.verdict.bench.load.ControlMessage;
+import io.verdict.bench.load.ControlMessage.ClockReading;
+import io.verdict.bench.load.ControlMessage.Counts;
+import io.verdict.bench.load.ControlMessage.Done;
+import io.verdict.bench.load.ControlMessage.Finish;
+import io.verdict.bench.load.ControlMessage.Finished;
+import io.verdict.bench.load.ControlMessage.GetCounts;
+import io.verdict.bench.load.ControlMessage.Hello;
+import io.verdict.bench.load.ControlMessage.ReadClock;
+import io.verdict.bench.load.ControlMessage.Start;
+import io.verdict.bench.load.ControlMessage.StreamSize;
 import io.verdict.protocol.message.TraceMessage.TraceEvent;
 import io.verdict.testkit.history.ClockMapping;
 import io.verdict.testkit.history.FileHistory;

@@ -2,6 +2,7 @@ package io.verdict.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.verdict.bench.workload.Workload;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.message.Message;

@@ -2,11 +2,11 @@ package io.verdict.cli;
 
 import io.verdict.bench.Benchmark;
 import io.verdict.bench.BenchmarkOptions;
-import io.verdict.bench.BenchmarkReport;
-import io.verdict.bench.DriverType;
-import io.verdict.bench.FaultSchedule;
-import io.verdict.bench.Progress;
-import io.verdict.bench.Workload;
+import io.verdict.bench.driver.DriverType;
+import io.verdict.bench.fault.FaultSchedule;
+import io.verdict.bench.report.BenchmarkReport;
+import io.verdict.bench.report.Progress;
+import io.verdict.bench.workload.Workload;
 import io.verdict.protocol.PropertiesFile;
 import io.verdict.protocol.net.Address;
 import java.io.IOException;

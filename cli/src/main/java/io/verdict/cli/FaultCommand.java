@@ -1,9 +1,9 @@
 package io.verdict.cli;
 
-import io.verdict.bench.FaultSpec;
 import io.verdict.bench.fault.FaultClient;
 import io.verdict.bench.fault.FaultClient.Reply;
 import io.verdict.bench.fault.FaultTarget;
+import io.verdict.bench.workload.FaultSpec;
 import io.verdict.protocol.message.FaultMessage;
 import io.verdict.protocol.message.FaultMessage.FaultStatus;
 import java.io.IOException;

@@ -11,14 +11,19 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.time.Instant;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The package dependency rules. Maven enforces those between modules. */
 class ArchitectureTest {
@@ -28,7 +33,7 @@ class ArchitectureTest {
           .importPackages("io.verdict");
 
   private static final DescribedPredicate<JavaClass> SERVICES =
-      resideInAnyPackage("..server.controller..", "..server.coordinator..", "..server.broker..");
+      resideInAnyPackage("..server.controller..", "..server.coordinator..", "..server.partition..");
   private static final DescribedPredicate<JavaClass> REPLICATION =
       resideInAnyPackage("..server.raft..", "..server.wal..");
 
@@ -42,7 +47,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"controller", "coordinator", "broker"})
+  @ValueSource(strings = {"controller", "coordinator", "partition"})
   void keepsServicesIndependentOfEachOther(String service) {
     String servicePackage = "..server." + service + "..";
     noClasses()
@@ -61,7 +66,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage("io.verdict.server..", "io.verdict.client..")
         .and()
-        .resideOutsideOfPackages("..server.kafka..", "..server.group..")
+        .resideOutsideOfPackages("..server.kafka..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
@@ -85,7 +90,29 @@ class ArchitectureTest {
 
   @Test
   void keepsServerPackagesFreeOfCycles() {
-    slices().matching("io.verdict.server.(**)").should().beFreeOfCycles().check(CLASSES);
+    slices().assignedFrom(new ServerComponents()).should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator", "kafka.group"})
+  void keepsSubpackagesFreeOfCycles(String component) {
+    checkSubpackagesAreFreeOfCycles(component);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Partition and its parts form a cycle",
+      withExceptions = AssertionError.class)
+  void keepsPartitionPackagesFreeOfCycles() {
+    checkSubpackagesAreFreeOfCycles("partition");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RaftHost and its parts form a cycle",
+      withExceptions = AssertionError.class)
+  void keepsRaftPackagesFreeOfCycles() {
+    checkSubpackagesAreFreeOfCycles("raft");
   }
 
   @Test
@@ -127,5 +154,30 @@ class ArchitectureTest {
                 .distinct()
                 .filter(javaPackage -> !javaPackage.isAnnotatedWith(NullMarked.class)))
         .isEmpty();
+  }
+
+  private static void checkSubpackagesAreFreeOfCycles(String component) {
+    slices()
+        .matching("io.verdict.server." + component + ".(*)..")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES);
+  }
+
+  /** Makes each server package a slice, but joins the subpackages of the large components. */
+  private static final class ServerComponents implements SliceAssignment {
+    private static final Pattern COMPONENT =
+        Pattern.compile("io\\.verdict\\.server\\.(partition|raft|coordinator|kafka\\.group|.+)");
+
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass javaClass) {
+      Matcher matcher = COMPONENT.matcher(javaClass.getPackageName());
+      return matcher.lookingAt() ? SliceIdentifier.of(matcher.group(1)) : SliceIdentifier.ignore();
+    }
+
+    @Override
+    public String getDescription() {
+      return "server components";
+    }
   }
 }

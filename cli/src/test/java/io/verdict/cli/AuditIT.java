@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.verdict.bench.BenchmarkReport;
+import io.verdict.bench.report.BenchmarkReport;
 import io.verdict.cli.TestCluster.CommandResult;
 import io.verdict.client.TopicDescription;
 import io.verdict.client.Transaction;

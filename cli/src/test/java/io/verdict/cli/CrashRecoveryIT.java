@@ -2,7 +2,7 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.bench.BenchmarkReport;
+import io.verdict.bench.report.BenchmarkReport;
 import io.verdict.client.Aborted;
 import io.verdict.client.Committed;
 import io.verdict.client.Outcome;

@@ -3,9 +3,9 @@ package io.verdict.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import io.verdict.bench.BenchmarkReport;
-import io.verdict.bench.FaultImpact;
-import io.verdict.bench.FaultSchedule;
+import io.verdict.bench.fault.FaultSchedule;
+import io.verdict.bench.report.BenchmarkReport;
+import io.verdict.bench.report.FaultImpact;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.verdict.bench.Benchmark;
 import io.verdict.bench.BenchmarkOptions;
-import io.verdict.bench.BenchmarkReport;
-import io.verdict.bench.FaultSchedule;
-import io.verdict.bench.Workload;
+import io.verdict.bench.fault.FaultSchedule;
+import io.verdict.bench.report.BenchmarkReport;
+import io.verdict.bench.workload.Workload;
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.verdict.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.verdict.bench.BenchmarkReport;
-import io.verdict.bench.FaultReport;
-import io.verdict.bench.FaultSchedule;
+import io.verdict.bench.fault.FaultSchedule;
+import io.verdict.bench.report.BenchmarkReport;
+import io.verdict.bench.report.FaultReport;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.verdict.bench.FaultSchedule;
+import io.verdict.bench.fault.FaultSchedule;
 import io.verdict.cli.HttpProbe.Reply;
 import io.verdict.protocol.transaction.KeyHandle;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.bench.Benchmark;
 import io.verdict.bench.BenchmarkOptions;
-import io.verdict.bench.BenchmarkReport;
-import io.verdict.bench.DriverType;
-import io.verdict.bench.FaultSchedule;
-import io.verdict.bench.Workload;
+import io.verdict.bench.driver.DriverType;
+import io.verdict.bench.fault.FaultSchedule;
+import io.verdict.bench.report.BenchmarkReport;
+import io.verdict.bench.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -74,7 +74,7 @@ public record ClusterStatus(
         .orElseThrow(() -> new IllegalArgumentException("The cluster has no node " + nodeId));
   }
 
-  static ClusterStatus describeCluster(ClusterDescription description, ClusterView view) {
+  public static ClusterStatus describeCluster(ClusterDescription description, ClusterView view) {
     return new ClusterStatus(
         description.clusterId(),
         description.controllers(),

@@ -1,5 +1,6 @@
 package io.verdict.client;
 
+import io.verdict.client.internal.Decisions;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.transaction.AbortReason;
 import io.verdict.protocol.transaction.KeyHandle;
@@ -19,7 +20,8 @@ public record KeyCoverage(@Nullable Instant horizon, List<LostInterval> lostInte
   /** The answer covers the cluster's whole history. */
   public static final KeyCoverage COMPLETE = new KeyCoverage(null, List.of());
 
-  static KeyCoverage fromAge(Clock clock, long horizonAgeMillis, List<LostInterval> lostIntervals) {
+  public static KeyCoverage fromAge(
+      Clock clock, long horizonAgeMillis, List<LostInterval> lostIntervals) {
     return new KeyCoverage(
         horizonAgeMillis == Long.MAX_VALUE
             ? null
@@ -32,7 +34,7 @@ public record KeyCoverage(@Nullable Instant horizon, List<LostInterval> lostInte
   }
 
   /** Returns the outcome of a closed key. */
-  Aborted createClosedOutcome(KeyHandle handle) {
+  public Aborted createClosedOutcome(KeyHandle handle) {
     StringBuilder detail = new StringBuilder(Decisions.describeReason(AbortReason.KEY_CLOSED));
     if (horizon != null) {
       detail.append("; a commit before %s may have expired".formatted(horizon));

@@ -1,5 +1,9 @@
 package io.verdict.client;
 
+import io.verdict.client.internal.ClientConfig;
+import io.verdict.client.internal.Decisions;
+import io.verdict.client.internal.producer.TransactionRegistry;
+import io.verdict.client.internal.producer.TransactionState;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.transaction.AbortReason;
@@ -72,14 +76,14 @@ public final class MockVerdictProducer<K, V> implements OutcomeProducer<K, V>, O
   private record DropResponse() implements Fault {}
 
   private final class State {
-    final Transaction transaction;
+    final TransactionState transaction;
     final List<ProducerRecord<K, V>> records = new ArrayList<>();
     final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     @Nullable Outcome commitResult;
 
     State(@Nullable String key) {
       var handle = new TransactionHandle(clusterId, new TransactionId(1, 0, 0, states.size()));
-      transaction = new Transaction(registry, handle, key, Long.MAX_VALUE);
+      transaction = new TransactionState(registry, handle, key, Long.MAX_VALUE);
     }
   }
 
@@ -266,7 +270,7 @@ public final class MockVerdictProducer<K, V> implements OutcomeProducer<K, V>, O
     }
     State state = new State(key);
     states.put(state.transaction.getHandle(), state);
-    return state.transaction;
+    return new Transaction(state.transaction);
   }
 
   private Outcome applyCommit(State state, @Nullable Fault fault) {

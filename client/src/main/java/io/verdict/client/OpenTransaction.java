@@ -29,7 +29,7 @@ public record OpenTransaction(
     List<RecordPosition> firstRecords,
     int hiddenPartitionCount) {
   /** Merges the partition leaders' reports by transaction, oldest first. */
-  static List<OpenTransaction> mergeReports(
+  public static List<OpenTransaction> mergeReports(
       List<BrokerMessage.OpenTransaction> reports, UUID clusterId, ClusterMetadata metadata) {
     reports.sort(Comparator.comparingLong(BrokerMessage.OpenTransaction::ageMillis).reversed());
     Map<TransactionId, List<BrokerMessage.OpenTransaction>> reportsById = new LinkedHashMap<>();

@@ -10,7 +10,7 @@ public final class RefusedException extends RuntimeException {
 
   private final Unknown.Reason reason;
 
-  RefusedException(Unknown.Reason reason, String message) {
+  public RefusedException(Unknown.Reason reason, String message) {
     super(message, null, false, false);
     this.reason = reason;
   }

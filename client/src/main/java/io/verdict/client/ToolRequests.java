@@ -1,5 +1,7 @@
 package io.verdict.client;
 
+import io.verdict.client.internal.admin.AdminCalls;
+import io.verdict.client.internal.admin.LossCalls;
 import io.verdict.protocol.message.AuditMessage;
 import io.verdict.protocol.message.BrokerMessage;
 import io.verdict.protocol.message.ControllerMessage.AccessDescription;

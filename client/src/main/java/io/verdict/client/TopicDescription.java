@@ -37,7 +37,7 @@ public record TopicDescription(
       boolean hasQuorum,
       List<Integer> addingReplicaIds) {}
 
-  static TopicDescription describeTopic(TopicMetadata topic, ClusterView view) {
+  public static TopicDescription describeTopic(TopicMetadata topic, ClusterView view) {
     List<Partition> partitions = new ArrayList<>();
     for (int groupId : topic.groupIds()) {
       PartitionMetadata partition =

@@ -1,77 +1,18 @@
 package io.verdict.client;
 
-import io.verdict.protocol.ErrorCode;
-import io.verdict.protocol.transaction.AbortReason;
+import io.verdict.client.internal.producer.TransactionState;
 import io.verdict.protocol.transaction.TransactionHandle;
-import io.verdict.protocol.transaction.TransactionId;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction begun by a {@link VerdictProducer}. Pass it to that producer's methods, from any
  * thread.
  */
 public final class Transaction {
-  final TransactionRegistry registry;
-  final TransactionId id;
-  final @Nullable String idempotencyKey;
+  final TransactionState state;
 
-  /** Set before the first flush. */
-  volatile @Nullable KeyCreationTime keyCreationTime;
-
-  volatile long deadlineNanos;
-
-  volatile long bufferTimeoutNanos = Long.MAX_VALUE;
-
-  /** When a send began to wait for {@code buffer.memory}, or the maximum if none waits. */
-  volatile long bufferWaitStartNanos = Long.MAX_VALUE;
-
-  /** Confined to the event loop. */
-  final TransactionProgress progress = new TransactionProgress();
-
-  /** Orders the producer's calls for this transaction, and guards its private fields. */
-  final Object lock = new Object();
-
-  /** The latest retriable error, which explains a timeout. */
-  volatile ErrorCode lastError = ErrorCode.NONE;
-
-  /** Set before the outcome. */
-  volatile boolean hasRejectedRecord;
-
-  volatile boolean hasMissingPartition;
-
-  private final TransactionHandle handle;
-  private List<SerializedRecord> buffer = List.of();
-  private List<GroupOffsets> offsets = List.of();
-
-  /** Positive while the timeout is suspended. */
-  private long remainingTimeoutNanos;
-
-  private long bufferedBytes;
-  private long reservedBytes;
-  private @Nullable CommitCall commitCall;
-  private boolean isUsed;
-  private boolean commitSent;
-  private volatile @Nullable FinalOutcome outcome;
-
-  Transaction(
-      TransactionRegistry registry,
-      TransactionHandle handle,
-      @Nullable String idempotencyKey,
-      long deadlineNanos) {
-    this.registry = registry;
-    this.id = handle.transactionId();
-    this.handle = handle;
-    this.idempotencyKey = idempotencyKey;
-    this.deadlineNanos = deadlineNanos;
+  Transaction(TransactionState state) {
+    this.state = state;
   }
 
   /**
@@ -79,7 +20,7 @@ public final class Transaction {
    * and any process can learn the outcome later with {@link VerdictAdmin#resolveOutcome}.
    */
   public TransactionHandle getHandle() {
-    return handle;
+    return state.getHandle();
   }
 
   /**
@@ -87,13 +28,7 @@ public final class Transaction {
    * starts. It has no effect after one of those.
    */
   public void suspendTimeout() {
-    synchronized (lock) {
-      long nowNanos = registry.clock.getMonotonicNanos();
-      if (!isUsed && nowNanos < deadlineNanos && deadlineNanos != Long.MAX_VALUE) {
-        remainingTimeoutNanos = deadlineNanos - nowNanos;
-        deadlineNanos = Long.MAX_VALUE;
-      }
-    }
+    state.suspendTimeout();
   }
 
   /**
@@ -101,7 +36,7 @@ public final class Transaction {
    * acknowledged for {@code timeout}. By default only the transaction's timeout limits that wait.
    */
   public void setBufferTimeout(Duration timeout) {
-    bufferTimeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    state.setBufferTimeout(timeout);
   }
 
   /**
@@ -110,7 +45,7 @@ public final class Transaction {
    * it, or if neither is known within {@code timeout}.
    */
   public boolean awaitFencing(Duration timeout) throws InterruptedException {
-    return registry.awaitFencing(id, timeout);
+    return state.awaitFencing(timeout);
   }
 
   /**
@@ -118,7 +53,7 @@ public final class Transaction {
    * size, a missing topic or a missing permission.
    */
   public boolean hasRejectedRecord() {
-    return hasRejectedRecord;
+    return state.hasRejectedRecord();
   }
 
   /**
@@ -126,155 +61,11 @@ public final class Transaction {
    * client's metadata lacks. Its records are rejected only after the metadata timeout.
    */
   public boolean hasMissingPartition() {
-    return hasMissingPartition;
+    return state.hasMissingPartition();
   }
 
   @Override
   public String toString() {
-    return handle.toString();
-  }
-
-  @Nullable FinalOutcome getOutcome() {
-    return outcome;
-  }
-
-  /**
-   * Aborts unless the commit request may have left, which is safe because only this client can
-   * commit. Excludes {@link #markCommitSent}.
-   */
-  void abortLocally(AbortReason reason, String detail) {
-    synchronized (lock) {
-      if (!commitSent) {
-        setOutcome(new Aborted(handle, reason, null, detail));
-      }
-    }
-  }
-
-  /** Returns whether the commit request may be sent; from then on only the state log decides. */
-  boolean markCommitSent() {
-    synchronized (lock) {
-      commitSent |= outcome == null;
-      lastError = ErrorCode.NONE;
-      return commitSent;
-    }
-  }
-
-  /** Describes what a commit call is waiting for. */
-  String describeWait() {
-    synchronized (lock) {
-      return (commitSent
-              ? "the partitions' votes or the decision of shard " + id.shard()
-              : "the partition leaders")
-          + (lastError == ErrorCode.NONE ? "" : "; last error: " + lastError);
-    }
-  }
-
-  /** Sets the outcome unless there is one. A commit is set again when its offsets are final. */
-  void setOutcome(FinalOutcome decided) {
-    synchronized (lock) {
-      if (outcome == null || (outcome instanceof Committed && decided instanceof Committed)) {
-        outcome = decided;
-        buffer = List.of();
-        releaseMemory(reservedBytes);
-      }
-    }
-  }
-
-  @Nullable CommitCall getCommitCall() {
-    synchronized (lock) {
-      return commitCall;
-    }
-  }
-
-  void setCommitCall(CommitCall call) {
-    synchronized (lock) {
-      resumeTimeout();
-      commitCall = call;
-    }
-  }
-
-  /** Returns false if {@code buffer.memory} is exhausted. An aborted transaction drops records. */
-  boolean bufferRecord(SerializedRecord record) {
-    synchronized (lock) {
-      if (outcome != null) {
-        return true;
-      }
-      resumeTimeout();
-      if (!registry.reserveMemory(record.getMemoryBytes())) {
-        return false;
-      }
-      if (buffer.isEmpty()) {
-        buffer = new ArrayList<>();
-      }
-      buffer.add(record);
-      bufferedBytes += record.getMemoryBytes();
-      reservedBytes += record.getMemoryBytes();
-      return true;
-    }
-  }
-
-  /**
-   * Keeps one entry per member and generation, so that no generation validates another's input. The
-   * lowest can be the latest, because epochs restart in a recreated group. A partition in several
-   * entries has the last offset in all of them, because the order of their requests is undefined.
-   */
-  void bufferOffsets(ConsumerGroupMetadata member, Map<TopicPartition, OffsetAndMetadata> added) {
-    synchronized (lock) {
-      resumeTimeout();
-      int memberIndex = -1;
-      for (int index = 0; index < offsets.size(); index++) {
-        GroupOffsets entry = offsets.get(index);
-        if (entry.hasMember(member)) {
-          memberIndex = index;
-        } else if (entry.member().groupId().equals(member.groupId())) {
-          added.forEach(entry.offsets()::replace);
-        }
-      }
-      offsets = new ArrayList<>(offsets);
-      if (memberIndex < 0) {
-        offsets.add(new GroupOffsets(member, new LinkedHashMap<>(added)));
-        return;
-      }
-      offsets.get(memberIndex).offsets().putAll(added);
-    }
-  }
-
-  /** The result no longer changes once there is a commit call. */
-  List<GroupOffsets> getOffsets() {
-    synchronized (lock) {
-      return offsets;
-    }
-  }
-
-  long getBufferedBytes() {
-    synchronized (lock) {
-      return bufferedBytes;
-    }
-  }
-
-  List<SerializedRecord> takeBufferedRecords() {
-    synchronized (lock) {
-      List<SerializedRecord> records = buffer;
-      buffer = List.of();
-      bufferedBytes = 0;
-      return records;
-    }
-  }
-
-  /** Returns up to {@code bytes} of what {@link #bufferRecord} reserved. */
-  void releaseMemory(long bytes) {
-    synchronized (lock) {
-      long releasedBytes = Math.min(bytes, reservedBytes);
-      reservedBytes -= releasedBytes;
-      registry.releaseMemory(releasedBytes);
-    }
-  }
-
-  private void resumeTimeout() {
-    isUsed = true;
-    if (remainingTimeoutNanos > 0) {
-      deadlineNanos = registry.clock.getMonotonicNanos() + remainingTimeoutNanos;
-      remainingTimeoutNanos = 0;
-    }
+    return state.toString();
   }
 }

@@ -6,7 +6,7 @@ public final class TransactionAbortedException extends RuntimeException {
 
   private final transient Aborted outcome;
 
-  TransactionAbortedException(Aborted outcome) {
+  public TransactionAbortedException(Aborted outcome) {
     super("Transaction " + outcome.handle() + " is aborted: " + outcome.detail());
     this.outcome = outcome;
   }

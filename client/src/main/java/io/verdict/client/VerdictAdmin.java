@@ -1,5 +1,10 @@
 package io.verdict.client;
 
+import io.verdict.client.internal.ClientConfig;
+import io.verdict.client.internal.ClientRuntime;
+import io.verdict.client.internal.KeyCreationTime;
+import io.verdict.client.internal.admin.AdminCalls;
+import io.verdict.client.internal.admin.AdminSession;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.EventLoop;

@@ -11,11 +11,11 @@ public class VerdictException extends RuntimeException {
   private final ErrorCode errorCode;
   private final @Nullable UUID clusterId;
 
-  VerdictException(ErrorCode errorCode, String message) {
+  public VerdictException(ErrorCode errorCode, String message) {
     this(errorCode, message, null);
   }
 
-  VerdictException(ErrorCode errorCode, String message, @Nullable UUID clusterId) {
+  public VerdictException(ErrorCode errorCode, String message, @Nullable UUID clusterId) {
     super(message);
     this.errorCode = errorCode;
     this.clusterId = clusterId;

@@ -1,5 +1,21 @@
 package io.verdict.client;
 
+import io.verdict.client.internal.ClientConfig;
+import io.verdict.client.internal.ClientRuntime;
+import io.verdict.client.internal.Decisions;
+import io.verdict.client.internal.KeyCreationTime;
+import io.verdict.client.internal.producer.BatchEncoder;
+import io.verdict.client.internal.producer.CallWatchdog;
+import io.verdict.client.internal.producer.CommitCall;
+import io.verdict.client.internal.producer.GroupOffsets;
+import io.verdict.client.internal.producer.KeyedCommitCall;
+import io.verdict.client.internal.producer.ProducerOpener;
+import io.verdict.client.internal.producer.ProducerSession;
+import io.verdict.client.internal.producer.SerializedRecord;
+import io.verdict.client.internal.producer.TransactionCommitCall;
+import io.verdict.client.internal.producer.TransactionDriver;
+import io.verdict.client.internal.producer.TransactionRegistry;
+import io.verdict.client.internal.producer.TransactionState;
 import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.transaction.AbortReason;
@@ -226,7 +242,8 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
    */
   @Override
   public Transaction beginTransaction() {
-    return registry.beginTransaction(null, loop.getMonotonicNanos() + transactionTimeoutNanos);
+    return new Transaction(
+        registry.beginTransaction(null, loop.getMonotonicNanos() + transactionTimeoutNanos));
   }
 
   /**
@@ -239,8 +256,9 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   @Override
   public Transaction beginTransaction(String idempotencyKey) {
     Limits.checkKey("idempotencyKey", idempotencyKey);
-    return registry.beginTransaction(
-        idempotencyKey, loop.getMonotonicNanos() + transactionTimeoutNanos);
+    return new Transaction(
+        registry.beginTransaction(
+            idempotencyKey, loop.getMonotonicNanos() + transactionTimeoutNanos));
   }
 
   /**
@@ -250,7 +268,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   @Override
   public Transaction beginTransaction(String idempotencyKey, Instant keyCreationTime) {
     Transaction transaction = beginTransaction(idempotencyKey);
-    transaction.keyCreationTime = KeyCreationTime.fromInstant(keyCreationTime, loop);
+    transaction.state.keyCreationTime = KeyCreationTime.fromInstant(keyCreationTime, loop);
     return transaction;
   }
 
@@ -267,15 +285,15 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
    */
   @Override
   public void sendRecord(Transaction transaction, ProducerRecord<K, V> record) {
-    checkOwner(transaction);
-    checkNotCommitting(transaction);
+    TransactionState state = getOwnState(transaction);
+    checkNotCommitting(state);
     String failure = "sendRecord failed";
     try {
       SerializedRecord serialized = serializeRecord(record, loop.getWallClockMillis());
-      boolean buffered = bufferRecord(transaction, serialized);
+      boolean buffered = bufferRecord(state, serialized);
       if (!buffered && !runtime.isOnLoop()) {
         runtime.awaitResult(flushForBufferMemory(transaction), transactionTimeoutNanos);
-        buffered = bufferRecord(transaction, serialized);
+        buffered = bufferRecord(state, serialized);
       }
       failure = buffered ? null : registry.describeMemoryLimit();
     } catch (TransactionAbortedException exception) {
@@ -283,12 +301,12 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     } catch (RuntimeException exception) {
       failure += ": " + exception;
       if (exception instanceof IllegalArgumentException) {
-        transaction.hasRejectedRecord = true;
+        state.hasRejectedRecord = true;
       }
       throw exception;
     } finally {
       if (failure != null) {
-        abortLocally(transaction, AbortReason.WRITE_FAILED, failure);
+        abortLocally(state, AbortReason.WRITE_FAILED, failure);
       }
     }
   }
@@ -311,18 +329,18 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
       Transaction transaction,
       Map<TopicPartition, OffsetAndMetadata> offsets,
       ConsumerGroupMetadata groupMetadata) {
-    checkOwner(transaction);
-    synchronized (transaction.lock) {
-      checkNotCommitting(transaction);
+    TransactionState state = getOwnState(transaction);
+    synchronized (state.lock) {
+      checkNotCommitting(state);
       try {
         Objects.requireNonNull(groupMetadata, "groupMetadata");
         if (!offsets.isEmpty()) {
-          transaction.bufferOffsets(groupMetadata, offsets);
-          GroupOffsets.checkLimits(transaction.getOffsets(), groupMetadata.groupId());
+          state.bufferOffsets(groupMetadata, offsets);
+          GroupOffsets.checkLimits(state.getOffsets(), groupMetadata.groupId());
         }
       } catch (RuntimeException exception) {
         abortLocally(
-            transaction, AbortReason.WRITE_FAILED, "sendOffsetsToTransaction failed: " + exception);
+            state, AbortReason.WRITE_FAILED, "sendOffsetsToTransaction failed: " + exception);
         throw exception;
       }
     }
@@ -345,14 +363,14 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   /** The asynchronous form of {@link #flushTransaction}. */
   @Override
   public CompletableFuture<Void> flushTransactionAsync(Transaction transaction) {
-    checkOwner(transaction);
-    synchronized (transaction.lock) {
-      checkNotCommitting(transaction);
-      if (transaction.getOutcome() instanceof Aborted aborted) {
+    TransactionState state = getOwnState(transaction);
+    synchronized (state.lock) {
+      checkNotCommitting(state);
+      if (state.getOutcome() instanceof Aborted aborted) {
         return CompletableFuture.failedFuture(new TransactionAbortedException(aborted));
       }
       CompletableFuture<Void> future = runtime.createFuture();
-      submitFlush(transaction, false, future);
+      submitFlush(state, false, future);
       return future;
     }
   }
@@ -378,19 +396,17 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
    */
   @Override
   public Outcome abortTransaction(Transaction transaction) {
-    checkOwner(transaction);
-    abortLocally(
-        transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
-    FinalOutcome outcome = transaction.getOutcome();
+    TransactionState state = getOwnState(transaction);
+    abortLocally(state, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
+    FinalOutcome outcome = state.getOutcome();
     return outcome != null ? outcome : commitTransaction(transaction);
   }
 
   /** The asynchronous form of {@link #abortTransaction}. */
   public CompletableFuture<Outcome> abortTransactionAsync(Transaction transaction) {
-    checkOwner(transaction);
-    abortLocally(
-        transaction, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
-    FinalOutcome outcome = transaction.getOutcome();
+    TransactionState state = getOwnState(transaction);
+    abortLocally(state, AbortReason.REQUESTED, Decisions.describeReason(AbortReason.REQUESTED));
+    FinalOutcome outcome = state.getOutcome();
     return outcome != null
         ? CompletableFuture.completedFuture(outcome)
         : commitTransactionAsync(transaction);
@@ -508,17 +524,17 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   }
 
   private CommitCall startCommit(Transaction transaction) {
-    checkOwner(transaction);
+    TransactionState state = getOwnState(transaction);
     CommitCall call;
-    synchronized (transaction.lock) {
-      call = transaction.getCommitCall();
+    synchronized (state.lock) {
+      call = state.getCommitCall();
       if (call != null) {
         return call;
       }
-      call = new TransactionCommitCall(transaction, loop.getMonotonicNanos(), commitTimeoutNanos);
-      transaction.setCommitCall(call);
-      if (transaction.getOutcome() == null && registry.addCall(call, transaction.id.shard())) {
-        submitFlush(transaction, true, null);
+      call = new TransactionCommitCall(state, loop.getMonotonicNanos(), commitTimeoutNanos);
+      state.setCommitCall(call);
+      if (state.getOutcome() == null && registry.addCall(call, state.id.shard())) {
+        submitFlush(state, true, null);
         watchdog.watchDeadline(call.deadlineNanos);
         return call;
       }
@@ -544,12 +560,12 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
   /** Flushes under the timeout of {@link Transaction#setBufferTimeout}. */
   CompletableFuture<Void> flushForBufferMemory(Transaction transaction) {
     CompletableFuture<Void> flushed = flushTransactionAsync(transaction);
-    transaction.bufferWaitStartNanos = loop.getMonotonicNanos();
+    transaction.state.bufferWaitStartNanos = loop.getMonotonicNanos();
     return flushed.whenComplete(
-        (unused, failure) -> transaction.bufferWaitStartNanos = Long.MAX_VALUE);
+        (unused, failure) -> transaction.state.bufferWaitStartNanos = Long.MAX_VALUE);
   }
 
-  private boolean bufferRecord(Transaction transaction, SerializedRecord record) {
+  private boolean bufferRecord(TransactionState transaction, SerializedRecord record) {
     synchronized (transaction.lock) {
       checkNotCommitting(transaction);
       boolean buffered = transaction.bufferRecord(record);
@@ -562,7 +578,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
 
   /** Requires the transaction's lock, so that its flushes reach the loop in order. */
   private void submitFlush(
-      Transaction transaction, boolean commit, @Nullable CompletableFuture<Void> future) {
+      TransactionState transaction, boolean commit, @Nullable CompletableFuture<Void> future) {
     submitFlush(
         new TransactionDriver.Flush(
             transaction,
@@ -576,7 +592,7 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     loop.execute(() -> session.driver.addFlush(flush));
   }
 
-  private void abortLocally(Transaction transaction, AbortReason reason, String detail) {
+  private void abortLocally(TransactionState transaction, AbortReason reason, String detail) {
     if (transaction.getOutcome() == null) {
       transaction.abortLocally(reason, detail);
       loop.execute(() -> session.driver.abortTransaction(transaction, reason, detail));
@@ -595,13 +611,14 @@ public final class VerdictProducer<K, V> implements OutcomeProducer<K, V> {
     runtime.stopLoop().whenComplete((unused, failure) -> stopped.complete(null));
   }
 
-  private void checkOwner(Transaction transaction) {
-    if (transaction.registry != registry) {
+  private TransactionState getOwnState(Transaction transaction) {
+    if (transaction.state.registry != registry) {
       throw new IllegalArgumentException("Transaction " + transaction + " is another producer's");
     }
+    return transaction.state;
   }
 
-  private static void checkNotCommitting(Transaction transaction) {
+  private static void checkNotCommitting(TransactionState transaction) {
     if (transaction.getCommitCall() != null) {
       throw new IllegalStateException("Transaction " + transaction + " already has a commit call");
     }

@@ -158,7 +158,8 @@ class BlockingProducerTest {
     // replaced its bootstrap connection since, so a resent request must be answered too.
     cluster.holdFilter =
         message ->
-            message instanceof CommitTransaction commit && !commit.transactionId().equals(first.id);
+            message instanceof CommitTransaction commit
+                && !commit.transactionId().equals(first.state.id);
     network.getLoops().get(0).execute(cluster::deliverOldestHeldRequest);
     blocked.await();
 

@@ -3,6 +3,7 @@ package io.verdict.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.verdict.client.internal.ClientConfig;
 import io.verdict.client.kafka.KafkaProperties;
 import io.verdict.protocol.net.Address;
 import java.util.List;

@@ -14,8 +14,8 @@ import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
+import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
-import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
@@ -60,26 +60,26 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
  * One node that models a whole cluster in memory, for one transactional id. Tests choose which
  * requests it delays or rejects.
  */
-final class ScriptedCluster implements ConnectionHandler {
-  static final UUID CLUSTER_ID = new UUID(1, 2);
+public final class ScriptedCluster implements ConnectionHandler {
+  public static final UUID CLUSTER_ID = new UUID(1, 2);
   static final int SHARD_COUNT = 2;
-  static final int PARTITION_COUNT = 4;
+  public static final int PARTITION_COUNT = 4;
   static final long LOG_TIME_MILLIS = 7_000;
 
   private static final int NODE_ID = 1;
 
   /** Matching requests are kept until {@link #deliverHeldRequests}. */
-  volatile Predicate<Message> holdFilter = message -> false;
+  public volatile Predicate<Message> holdFilter = message -> false;
 
-  Function<Message, ErrorCode> errorInjector = message -> ErrorCode.NONE;
-  boolean hasQuorum = true;
-  long quorumAgeMillis;
-  long term = 1;
+  public Function<Message, ErrorCode> errorInjector = message -> ErrorCode.NONE;
+  public boolean hasQuorum = true;
+  public long quorumAgeMillis;
+  public long term = 1;
 
   /** Set to close the current epoch as idle. */
   boolean epochClosed;
 
-  final Map<TransactionId, Decision> decisions = new HashMap<>();
+  public final Map<TransactionId, Decision> decisions = new HashMap<>();
 
   private final Address address;
   private final ConcurrentLinkedQueue<Message> requests = new ConcurrentLinkedQueue<>();
@@ -114,7 +114,7 @@ final class ScriptedCluster implements ConnectionHandler {
 
   private record WriteStream(long producerId, int epoch, int groupId) {}
 
-  ScriptedCluster(Network network, Address address) {
+  public ScriptedCluster(Network network, Address address) {
     this.address = address;
     metadata.add(new MetadataDelta.SetClusterSettings(Versions.LATEST, Timing.DEFAULT));
     setBrokerAlive(true);
@@ -136,7 +136,7 @@ final class ScriptedCluster implements ConnectionHandler {
             new BrokerMetadata(NODE_ID, 1, 1, address, null, alive, false)));
   }
 
-  void createTopic(String name) {
+  public void createTopic(String name) {
     int[] groupIds = IntStream.range(nextGroupId, nextGroupId + PARTITION_COUNT).toArray();
     nextGroupId += PARTITION_COUNT;
     int[] nodeIds = {NODE_ID};
@@ -152,36 +152,36 @@ final class ScriptedCluster implements ConnectionHandler {
         new MetadataDelta.SetLeader(new int[] {groupIds[0]}, new int[] {2}, NODE_ID + 1, 1));
   }
 
-  void deleteTopic(String name) {
+  public void deleteTopic(String name) {
     metadata.add(new MetadataDelta.RemoveTopic(new UUID(0, name.hashCode())));
   }
 
   /** Returns to the metadata before the latest topic, as a restore from a backup does. */
-  void forgetLatestTopic() {
+  public void forgetLatestTopic() {
     while (!(metadata.remove(metadata.size() - 1) instanceof MetadataDelta.SetTopic)) {}
     nextGroupId -= PARTITION_COUNT;
   }
 
-  void deliverHeldRequests() {
+  public void deliverHeldRequests() {
     holdFilter = message -> false;
     heldRequests.forEach(Runnable::run);
     heldRequests.clear();
   }
 
   /** Answers the oldest held request, if there is one, and keeps holding later ones. */
-  void deliverOldestHeldRequest() {
+  public void deliverOldestHeldRequest() {
     if (!heldRequests.isEmpty()) {
       heldRequests.remove(0).run();
     }
   }
 
   /** Returns every request of {@code type} that has arrived, including held ones. */
-  <T> List<T> getRequests(Class<T> type) {
+  public <T> List<T> getRequests(Class<T> type) {
     return requests.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
   /** Returns what a consumer of a partition of {@code orders} would read. */
-  List<String> getCommittedValues(int partition) {
+  public List<String> getCommittedValues(int partition) {
     return logs.getOrDefault(GroupIds.FIRST_PARTITION + partition, List.of()).stream()
         .filter(record -> decisions.containsKey(record.transactionId()))
         .filter(record -> decisions.get(record.transactionId()).isCommitted())
@@ -272,9 +272,9 @@ final class ScriptedCluster implements ConnectionHandler {
           new ControllerMessage.Description(
               new ClusterDescription(CLUSTER_ID, SHARD_COUNT, controllers)));
     } else if (message instanceof ProbeGateway probe) {
-      List<ShardEvidence> evidence =
+      List<QuorumLease> evidence =
           IntStream.range(0, hasQuorum ? SHARD_COUNT : 0)
-              .mapToObj(shard -> new ShardEvidence(shard, quorumAgeMillis, false))
+              .mapToObj(shard -> new QuorumLease(shard, quorumAgeMillis, false))
               .toList();
       connection.send(new GatewayStatus(probe.requestNanos(), 0, evidence));
     } else if (message instanceof CoordinatorMessage.OpenProducer open) {

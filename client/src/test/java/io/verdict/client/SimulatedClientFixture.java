@@ -13,56 +13,57 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Clients of a {@link ScriptedCluster} in simulated time. */
-abstract class SimulatedClientFixture {
+public abstract class SimulatedClientFixture {
   /** The promised bound on a commit call, which every wait of these tests enforces. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
-  final Simulator simulator = new Simulator(1);
-  final ScriptedCluster cluster =
+  public final Simulator simulator = new Simulator(1);
+  public final ScriptedCluster cluster =
       new ScriptedCluster(simulator.startProcess("server", 1), new Address("server", 9092));
   final EventLoop loop = simulator.startProcess("client", 1).getLoops().get(0);
 
-  VerdictProducer<String, String> openProducer(Map<String, ?> overrides) {
+  public VerdictProducer<String, String> openProducer(Map<String, ?> overrides) {
     return awaitResult(openProducerAsync(overrides));
   }
 
-  CompletableFuture<VerdictProducer<String, String>> openProducerAsync(Map<String, ?> overrides) {
+  public CompletableFuture<VerdictProducer<String, String>> openProducerAsync(
+      Map<String, ?> overrides) {
     Map<String, Object> properties = new HashMap<>(Map.of("bootstrap.servers", "server:9092"));
     properties.putAll(overrides);
     return VerdictProducer.openAsync(
         properties, new StringSerializer(), new StringSerializer(), loop);
   }
 
-  VerdictAdmin openAdmin() {
+  public VerdictAdmin openAdmin() {
     return VerdictAdmin.open(
         Map.of("bootstrap.servers", "server:9092", "default.api.timeout.ms", 5_000), loop);
   }
 
-  <T> T awaitResult(CompletableFuture<T> future) {
+  public <T> T awaitResult(CompletableFuture<T> future) {
     waitUntil(future::isDone);
     return future.join();
   }
 
-  void waitUntil(BooleanSupplier condition) {
+  public void waitUntil(BooleanSupplier condition) {
     simulator.runUntil(condition, CALL_TIMEOUT);
   }
 
-  void runForMillis(long millis) {
+  public void runForMillis(long millis) {
     simulator.runFor(Duration.ofMillis(millis));
   }
 
   /** Begins a transaction with one record in partition 0. */
-  static Transaction beginWithValue(VerdictProducer<String, String> producer, String value) {
+  public static Transaction beginWithValue(VerdictProducer<String, String> producer, String value) {
     Transaction transaction = producer.beginTransaction();
     producer.sendRecord(transaction, createRecord(0, value));
     return transaction;
   }
 
-  static List<ProducerRecord<String, String>> createRecords(String value) {
+  public static List<ProducerRecord<String, String>> createRecords(String value) {
     return List.of(createRecord(0, value));
   }
 
-  static ProducerRecord<String, String> createRecord(int partition, String value) {
+  public static ProducerRecord<String, String> createRecord(int partition, String value) {
     return new ProducerRecord<>("orders", partition, null, value);
   }
 }

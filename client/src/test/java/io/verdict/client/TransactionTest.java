@@ -159,7 +159,7 @@ class TransactionTest extends SimulatedClientFixture {
     assertThat(awaitResult(lastCommit)).isInstanceOf(Committed.class);
     assertThat(abandonedCommit.join()).isInstanceOf(Aborted.class);
     assertThat(cluster.getRequests(CommitTransaction.class))
-        .noneMatch(commit -> commit.transactionId().equals(abandoned.id));
+        .noneMatch(commit -> commit.transactionId().equals(abandoned.state.id));
     assertThat(cluster.getCommittedValues(0)).containsExactly("next", "last");
   }
 
@@ -245,7 +245,7 @@ class TransactionTest extends SimulatedClientFixture {
     assertThat(refusal.isRetriable()).isTrue();
     cluster.hasQuorum = true;
     runForMillis(250);
-    assertThat(producer.beginTransaction().id.sequence()).isZero();
+    assertThat(producer.beginTransaction().state.id.sequence()).isZero();
   }
 
   @Test
@@ -265,7 +265,7 @@ class TransactionTest extends SimulatedClientFixture {
 
     runForMillis(450);
 
-    assertThat(cluster.decisions.get(expired.id))
+    assertThat(cluster.decisions.get(expired.state.id))
         .isEqualTo(new Decision.Abort(AbortReason.TIMED_OUT, 1));
     assertThat(cluster.getRequests(BrokerMessage.Write.class)).isEmpty();
     assertThat(limited.commitTransactionAsync(expired).getNow(null)).isInstanceOf(Aborted.class);
@@ -424,7 +424,7 @@ class TransactionTest extends SimulatedClientFixture {
     awaitResult(producer.closeAsync());
 
     assertThat(commit.getNow(null)).isInstanceOf(Committed.class);
-    assertThat(cluster.decisions.get(open.id))
+    assertThat(cluster.decisions.get(open.state.id))
         .isEqualTo(new Decision.Abort(AbortReason.CLIENT_CLOSED, 1));
     assertThat(producer.commitTransactionAsync(open).getNow(null)).isInstanceOf(Aborted.class);
     assertThatThrownBy(producer::beginTransaction).hasMessage("The producer is closed");

@@ -1,7 +1,7 @@
 package io.verdict.simulation;
 
-import io.verdict.bench.Driver.Reply;
-import io.verdict.bench.Replies;
+import io.verdict.bench.driver.Driver.Reply;
+import io.verdict.bench.driver.Replies;
 import io.verdict.client.Outcome;
 import io.verdict.client.RefusedException;
 import io.verdict.client.Transaction;

@@ -1,9 +1,9 @@
 package io.verdict.simulation;
 
-import io.verdict.server.broker.BrokerConfig;
 import io.verdict.server.controller.ControllerConfig;
 import io.verdict.server.coordinator.CoordinatorConfig;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.partition.BrokerConfig;
 import io.verdict.server.raft.RaftConfig;
 import io.verdict.server.wal.StorageConfig;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.server.broker.Partition;
+import io.verdict.server.partition.Partition;
 import io.verdict.testkit.history.Event;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.verdict.simulation;
 
-import io.verdict.bench.Driver.Reply;
-import io.verdict.bench.Replies;
+import io.verdict.bench.driver.Driver.Reply;
+import io.verdict.bench.driver.Replies;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.protocol.ErrorCode;

@@ -5,7 +5,7 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.log.LogEntry;
 import io.verdict.protocol.log.ReplicaId;
 import io.verdict.protocol.message.CoordinatorMessage;
-import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
@@ -65,7 +65,7 @@ final class SafetyMonitor {
       checkOutcome(status.transactionId(), status.decision().isCommitted());
     } else if (message instanceof CoordinatorMessage.StableCommit commit) {
       checkOutcome(commit.transactionId(), /* committed= */ true);
-    } else if (message instanceof ReadEvidence) {
+    } else if (message instanceof DecisionRead) {
       context.incrementCounter("evidence reads");
     } else if (message instanceof CoordinatorMessage.KeyStatus status && status.winner() != null) {
       checkOutcome(status.winner(), /* committed= */ true);

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicMetadata;
-import io.verdict.server.broker.Partition;
-import io.verdict.server.broker.ReadResult;
+import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.read.ReadResult;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

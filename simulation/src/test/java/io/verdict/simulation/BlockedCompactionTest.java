@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.client.Committed;
 import io.verdict.protocol.message.RaftMessage;
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.server.broker.ReadResult;
+import io.verdict.server.partition.read.ReadResult;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.Versions;
-import io.verdict.server.broker.BrokerConfig;
-import io.verdict.server.broker.Partition;
 import io.verdict.server.node.ComponentConfigs;
+import io.verdict.server.partition.BrokerConfig;
+import io.verdict.server.partition.Partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import io.verdict.client.Aborted;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.RaftMessage;
-import io.verdict.server.broker.Partition;
+import io.verdict.server.partition.Partition;
 import io.verdict.testkit.history.Event.Api;
 import io.verdict.testkit.history.Event.Intent;
 import java.time.Duration;

@@ -13,15 +13,15 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.BrokerMessage.LocateWrite;
 import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
-import io.verdict.protocol.message.EvidenceMessage;
-import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.message.DecisionReadMessage;
+import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.GatewayMessage.ClientRequest;
 import io.verdict.protocol.message.GatewayMessage.ClientResponse;
 import io.verdict.protocol.message.GatewayMessage.Forward;
 import io.verdict.protocol.message.GatewayMessage.VotingWrite;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.message.MessageCodec;
-import io.verdict.server.broker.Partition;
+import io.verdict.server.partition.Partition;
 import io.verdict.testkit.simulator.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ class SlowTransactionTest {
 
     assertThat(commitTransaction(slowProducer, slowTransaction)).isEqualTo(2);
     assertThat(messages)
-        .noneMatch(message -> message instanceof LocateWrite || message instanceof ReadEvidence);
+        .noneMatch(message -> message instanceof LocateWrite || message instanceof DecisionRead);
   }
 
   @Test
@@ -157,7 +157,8 @@ class SlowTransactionTest {
     SimulatedNode leader = scenario.cluster.findLeader(getShardGroupId());
     // The marks are in the suffix that each connection loses when its sender fails.
     dropFilter =
-        (target, message) -> target.equals(leader.getHost()) && message instanceof EvidenceMessage;
+        (target, message) ->
+            target.equals(leader.getHost()) && message instanceof DecisionReadMessage;
     passSlowTransaction();
     dropFilter = (target, message) -> false;
     for (SimulatedNode node : scenario.cluster.controllers) {
@@ -279,7 +280,7 @@ class SlowTransactionTest {
 
   private void passWithoutShardLeader() {
     String leaderHost = scenario.cluster.findLeader(getShardGroupId()).getHost();
-    dropFilter = (target, message) -> target.equals(leaderHost) && message instanceof ReadEvidence;
+    dropFilter = (target, message) -> target.equals(leaderHost) && message instanceof DecisionRead;
     passSlowTransaction();
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.verdict.protocol.metadata.AdminOperation;
-import io.verdict.server.broker.Partition;
+import io.verdict.server.partition.Partition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

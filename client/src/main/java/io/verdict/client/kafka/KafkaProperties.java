@@ -1,7 +1,7 @@
 package io.verdict.client.kafka;
 
-import io.verdict.client.InheritedProperties;
 import io.verdict.client.VerdictProducer;
+import io.verdict.client.internal.InheritedProperties;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;

@@ -12,7 +12,7 @@ import io.verdict.protocol.message.ControllerMessage.GetDescription;
 import io.verdict.protocol.message.ControllerMessage.Leadership;
 import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
 import io.verdict.protocol.message.ControllerMessage.PollResponse;
-import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
+import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.metadata.BrokerMetadata;
@@ -192,7 +192,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     listeners.add(listener);
   }
 
-  /** Asks every controller for an announcement that renews {@link #getShardEvidence}. */
+  /** Asks every controller for an announcement that renews {@link #getQuorumLeases}. */
   public void pollControllers() {
     subscriptions.pollControllers();
   }
@@ -201,17 +201,17 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
    * Returns the age of each shard's quorum. Unlike {@link #hasQuorum}, it is never too young: it
    * includes the delay of the announcement and the pauses of this process.
    */
-  public List<ShardEvidence> getShardEvidence() {
-    List<ShardEvidence> evidence = new ArrayList<>();
+  public List<QuorumLease> getQuorumLeases() {
+    List<QuorumLease> leases = new ArrayList<>();
     for (int groupId = GroupIds.getShardGroupId(0); groupId < electedLeaders.length; groupId++) {
       ElectedLeader leader = electedLeaders[groupId];
       if (leader.confirmationNanos > ControllerSubscriptions.NEVER) {
         long ageMillis =
             NANOSECONDS.toMillis(loop.getMonotonicNanos() - leader.confirmationNanos) + 1;
-        evidence.add(new ShardEvidence(GroupIds.getShard(groupId), ageMillis, leader.diskFull));
+        leases.add(new QuorumLease(GroupIds.getShard(groupId), ageMillis, leader.diskFull));
       }
     }
-    return evidence;
+    return leases;
   }
 
   @Override
@@ -269,8 +269,7 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
     subscriptions.subscribeToAll();
 
     adminRequests.checkTimeouts();
-    confirmations.failRequestsBefore(
-        loop.getMonotonicNanos() - getTiming().getQuorumEvidenceNanos());
+    confirmations.failRequestsBefore(loop.getMonotonicNanos() - getTiming().getQuorumLeaseNanos());
     subscriptions.sendPeriodicPolls(
         confirmations.hasRequests() ? getLeaderId(GroupIds.METADATA) : NodeIdentity.NO_NODE);
   }
@@ -324,9 +323,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
         leader.quorumExpiryNanos =
             Math.max(
                 leader.quorumExpiryNanos,
-                lastContactNanos - ageNanos + getTiming().getQuorumEvidenceNanos());
+                lastContactNanos - ageNanos + getTiming().getQuorumLeaseNanos());
         if (leadership.groupId() == GroupIds.METADATA
-            && ageNanos < getTiming().getQuorumEvidenceNanos()) {
+            && ageNanos < getTiming().getQuorumLeaseNanos()) {
           // The announced age is rounded down to milliseconds.
           confirmations.recordAnnouncement(
               announcement.metadataVersion(), pollNanos - ageNanos - MILLISECONDS.toNanos(1));

@@ -31,7 +31,7 @@ public sealed interface GatewayMessage extends Message {
    * @param clientId names this connection in a {@link ReturnAddress}
    */
   @Tag(3)
-  record GatewayStatus(long requestNanos, long clientId, List<ShardEvidence> shards)
+  record GatewayStatus(long requestNanos, long clientId, List<QuorumLease> shards)
       implements GatewayMessage {}
 
   /**
@@ -39,7 +39,7 @@ public sealed interface GatewayMessage extends Message {
    *
    * @param quorumAgeMillis an upper bound on the time since a majority confirmed that leader
    */
-  record ShardEvidence(int shard, long quorumAgeMillis, boolean diskFull) {}
+  record QuorumLease(int shard, long quorumAgeMillis, boolean diskFull) {}
 
   /** Tells a producer that its earlier messages to these groups may have been lost. */
   @Tag(4)

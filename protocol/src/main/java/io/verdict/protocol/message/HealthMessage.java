@@ -68,7 +68,7 @@ public sealed interface HealthMessage extends Message {
    *     it is a controller
    * @param rackSharingCount how many of {@code partitionIds} use fewer racks than they could
    * @param foreignNodeIds the nodes of another cluster that it has rejected recently
-   * @param unheardLeaderCount the elected groups of whose quorum it has no recent evidence
+   * @param unconfirmedQuorumCount the elected groups of whose quorum it has no recent evidence
    * @param partitionSummary the counts of {@code partitionIds}, or null unless it is a controller
    */
   @Tag(11)
@@ -80,7 +80,7 @@ public sealed interface HealthMessage extends Message {
       @Nullable List<Integer> partitionIds,
       int rackSharingCount,
       List<Integer> foreignNodeIds,
-      int unheardLeaderCount,
+      int unconfirmedQuorumCount,
       @Nullable PartitionSummary partitionSummary)
       implements HealthMessage {}
 

@@ -87,7 +87,7 @@ public final class LinkRouter implements AutoCloseable {
     if (timer != null) {
       timer.cancel();
     }
-    links.values().forEach(NodeLink::closeDetour);
+    links.values().forEach(NodeLink::closeRelayedPath);
   }
 
   private void checkLinks() {

@@ -29,9 +29,9 @@ final class NodeLink {
   private final Supplier<@Nullable Connection> carrierSelector;
   private final NetworkPath directPath;
   private Address address;
-  private @Nullable Detour detour;
+  private @Nullable RelayedPath relayedPath;
 
-  /** Whether new connections take {@link #detour}. */
+  /** Whether new connections take {@link #relayedPath}. */
   private boolean isFailed;
 
   /** Whether the direct path has not answered since it failed, so a new relay is used at once. */
@@ -40,7 +40,7 @@ final class NodeLink {
   private int relayAttemptCount;
   private long relayAttemptNanos;
 
-  private record Detour(int relayId, NetworkPath path) {}
+  private record RelayedPath(int relayId, NetworkPath path) {}
 
   NodeLink(
       EventLoop loop,
@@ -60,7 +60,7 @@ final class NodeLink {
 
   Connection connect(Address currentAddress, int groupId, ConnectionHandler handler) {
     address = currentAddress;
-    return (isFailed ? requireNonNull(detour).path : directPath).connect(groupId, handler);
+    return (isFailed ? requireNonNull(relayedPath).path : directPath).connect(groupId, handler);
   }
 
   boolean isFailed() {
@@ -74,14 +74,14 @@ final class NodeLink {
   /** {@code isNodeExpected} is false for a node that is known to be down. */
   void checkPaths(RoutingTiming timing, long pingIntervalNanos, boolean isNodeExpected) {
     directPath.checkResponse(pingIntervalNanos, timing.getResponseTimeoutNanos(1));
-    if (detour != null) {
-      checkDetour(detour, timing);
+    if (relayedPath != null) {
+      checkRelayedPath(relayedPath, timing);
     }
     if (!directPath.isOverdue()) {
       isFailureConfirmed = false;
       relayAttemptCount = 0;
-    } else if (detour == null && isNodeExpected && isRelayAttemptDue(timing)) {
-      openDetour();
+    } else if (relayedPath == null && isNodeExpected && isRelayAttemptDue(timing)) {
+      openRelayedPath();
     }
   }
 
@@ -90,7 +90,7 @@ final class NodeLink {
         || loop.getActiveNanos() - relayAttemptNanos >= timing.getRelayBackoffNanos();
   }
 
-  private void openDetour() {
+  private void openRelayedPath() {
     Connection carrier = carrierSelector.get();
     if (carrier == null) {
       return;
@@ -105,13 +105,13 @@ final class NodeLink {
           return tunnel;
         };
     int relayId = requireNonNull(carrier.getPeer().node()).nodeId();
-    detour = new Detour(relayId, new NetworkPath(loop, tunnels, connector));
+    relayedPath = new RelayedPath(relayId, new NetworkPath(loop, tunnels, connector));
     // It tests the same event loop, which may be all that has stalled.
-    detour.path.openProbe(directPath.getTestedGroupId());
+    relayedPath.path.openProbe(directPath.getTestedGroupId());
     relayAttemptCount++;
   }
 
-  private void checkDetour(Detour current, RoutingTiming timing) {
+  private void checkRelayedPath(RelayedPath current, RoutingTiming timing) {
     if (directPath.isOverdue()) {
       current.path.recordTraffic();
       current.path.checkResponse(0, timing.getResponseTimeoutNanos(2));
@@ -124,7 +124,7 @@ final class NodeLink {
       if (isFailed) {
         LOG.info("Node {} is no longer reached through node {}", nodeId, current.relayId);
       }
-      closeDetour();
+      closeRelayedPath();
       return;
     }
     current.path.openProbe(directPath.getTestedGroupId());
@@ -139,11 +139,11 @@ final class NodeLink {
     }
   }
 
-  void closeDetour() {
-    if (detour != null) {
-      detour.path.closeConnections();
+  void closeRelayedPath() {
+    if (relayedPath != null) {
+      relayedPath.path.closeConnections();
     }
-    detour = null;
+    relayedPath = null;
     isFailed = false;
     relayAttemptNanos = loop.getActiveNanos();
     directPath.closeProbe();

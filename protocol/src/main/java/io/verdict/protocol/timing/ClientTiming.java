@@ -61,7 +61,7 @@ public record ClientTiming(Timing base) {
   }
 
   /** Returns the interval at which a gateway renews its evidence of the shards' quorums. */
-  public long getEvidencePollNanos() {
+  public long getLeasePollNanos() {
     return base.getResponseNanos();
   }
 
@@ -69,12 +69,12 @@ public record ClientTiming(Timing base) {
    * Returns for how long a producer accepts evidence of a quorum. An acknowledgement can reach a
    * leader after the quorum is lost, so it is one round trip below the promised limit.
    */
-  public long getEvidenceLifetimeNanos() {
-    return base.getQuorumEvidenceNanos() - base.getRoundTripNanos();
+  public long getLeaseLifetimeNanos() {
+    return base.getQuorumLeaseNanos() - base.getRoundTripNanos();
   }
 
   /** Returns the age at which a producer renews its evidence, whose rest must span an election. */
-  public long getEvidenceRenewalNanos() {
+  public long getLeaseRenewalNanos() {
     return base.getDurableResponseNanos() + base.getResponseNanos();
   }
 

@@ -65,7 +65,7 @@ public record ElectionTiming(Timing timing) {
   }
 
   /** Returns how long a node must be healthy to succeed an impaired one, which limits rotation. */
-  public long getSuccessorProbationNanos() {
+  public long getSuccessorBackoffResetNanos() {
     return 2 * timing.getDurableResponseNanos();
   }
 

@@ -60,7 +60,7 @@ public record Timing(int roundTripMillis, int diskStallMillis, int processPauseM
    * be admitted. Evidence of a quorum is valid for this time, which spans its own renewal, the
    * detection of a failed leader and an election, so that a failover causes no refusal.
    */
-  public long getQuorumEvidenceNanos() {
+  public long getQuorumLeaseNanos() {
     return 4 * getDurableResponseNanos() + 2 * getResponseNanos();
   }
 }

@@ -87,7 +87,7 @@ public record TransactionTiming(Timing timing) {
 
   /** Returns how long writes wait for that check, which outlasts a failover of the shard. */
   public long getProducerCheckTimeoutNanos() {
-    return timing.getQuorumEvidenceNanos() + timing.getDurableResponseNanos();
+    return timing.getQuorumLeaseNanos() + timing.getDurableResponseNanos();
   }
 
   /** Returns the age below which no transaction is deferred, however fast the others are. */
@@ -109,7 +109,7 @@ public record TransactionTiming(Timing timing) {
   }
 
   /** Returns how long writes wait for the controllers' evidence, which they serve from memory. */
-  public long getEvidenceTimeoutNanos() {
+  public long getDecisionReadTimeoutNanos() {
     return timing.getResponseNanos();
   }
 

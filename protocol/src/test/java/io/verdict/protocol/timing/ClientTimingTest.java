@@ -29,7 +29,7 @@ class ClientTimingTest {
 
     assertThat(timing.getStandingQueueNanos()).isGreaterThan(2 * base.getDiskStallNanos());
     // Evidence that is about to be renewed still spans the detection of a failure and two fsyncs.
-    assertThat(timing.getEvidenceLifetimeNanos() - timing.getEvidenceRenewalNanos())
+    assertThat(timing.getLeaseLifetimeNanos() - timing.getLeaseRenewalNanos())
         .isGreaterThan(3 * base.getDurableResponseNanos());
   }
 }

@@ -27,11 +27,11 @@ class ElectionTimingTest {
     // A pre-vote, a vote and the first entry, of which the last two are synced.
     long electionNanos = 3 * timing.getRoundTripNanos() + 2 * timing.getDiskStallNanos();
     assertThat(election.getMaxLeaderTimeoutNanos() + electionNanos)
-        .isLessThan(timing.getQuorumEvidenceNanos());
+        .isLessThan(timing.getQuorumLeaseNanos());
     assertThat(
             routing.getPingIntervalNanos()
                 + routing.getResponseTimeoutNanos(1)
                 + routing.getConfirmationNanos())
-        .isLessThan(timing.getQuorumEvidenceNanos());
+        .isLessThan(timing.getQuorumLeaseNanos());
   }
 }

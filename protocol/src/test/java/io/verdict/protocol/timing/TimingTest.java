@@ -20,7 +20,7 @@ class TimingTest {
     long failoverNanos = election.getMaxLeaderTimeoutNanos() + election.getCampaignTimeoutNanos();
     long decisionNanos = failoverNanos + base.getDurableResponseNanos();
 
-    assertThat(base.getQuorumEvidenceNanos()).isBetween(failoverNanos, PromiseLimits.COMMIT_NANOS);
+    assertThat(base.getQuorumLeaseNanos()).isBetween(failoverNanos, PromiseLimits.COMMIT_NANOS);
     assertThat(node.getHandoverTimeoutNanos()).isGreaterThan(decisionNanos);
     assertThat(node.getDelegatedRequestTimeoutNanos()).isGreaterThan(decisionNanos);
     assertThat(node.getWitnessTimeoutNanos()).isGreaterThan(5 * base.getRoundTripNanos());
@@ -40,7 +40,7 @@ class TimingTest {
     assertThat(Duration.ofNanos(PromiseLimits.COMMIT_NANOS)).hasSeconds(10);
     assertThat(Duration.ofNanos(PromiseLimits.RESOLVE_NANOS)).hasSeconds(10);
     assertThat(Duration.ofNanos(PromiseLimits.ABORT_NANOS)).hasSeconds(15);
-    assertThat(Duration.ofNanos(Timing.DEFAULT.getQuorumEvidenceNanos())).hasMillis(2_400);
+    assertThat(Duration.ofNanos(Timing.DEFAULT.getQuorumLeaseNanos())).hasMillis(2_400);
   }
 
   @ParameterizedTest

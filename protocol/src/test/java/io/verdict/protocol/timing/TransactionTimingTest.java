@@ -26,7 +26,7 @@ class TransactionTimingTest {
     assertThat(
             List.of(
                 base.getRoundTripNanos(),
-                timing.getEvidenceTimeoutNanos(),
+                timing.getDecisionReadTimeoutNanos(),
                 timing.getHoldTimeoutNanos()))
         .isSorted();
     assertThat(

@@ -183,7 +183,7 @@ final class BrokerLiveness {
     } else {
       session =
           new BrokerSession(
-              identity, heartbeat, new ServiceRecord(timing, preferredLeaderDelayNanos));
+              identity, heartbeat, new BrokerHealthHistory(timing, preferredLeaderDelayNanos));
       sessions.put(identity.nodeId(), session);
     }
     boolean changed = !session.isUp() || !session.heartbeat.equals(heartbeat);

@@ -14,7 +14,7 @@ final class BrokerSession {
   record ReceivedReport(ServiceReport report, long receiveNanos) {}
 
   final NodeIdentity identity;
-  final ServiceRecord service;
+  final BrokerHealthHistory service;
   final Map<Integer, ReceivedReport> reportsByLoopIndex = new TreeMap<>();
   BrokerHeartbeat heartbeat;
   long lastHeartbeatNanos;
@@ -39,7 +39,7 @@ final class BrokerSession {
   /** When the broker last came up, or was last seen unfit to lead. */
   long healthySinceNanos;
 
-  BrokerSession(NodeIdentity identity, BrokerHeartbeat heartbeat, ServiceRecord service) {
+  BrokerSession(NodeIdentity identity, BrokerHeartbeat heartbeat, BrokerHealthHistory service) {
     this.service = service;
     this.identity = identity;
     this.heartbeat = heartbeat;

@@ -9,7 +9,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.timing.ReplicationTiming;
-import io.verdict.server.controller.ServiceEvidence.Symptom;
+import io.verdict.server.controller.PeerMeasurements.Symptom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -80,19 +80,19 @@ final class ImpairmentDetector {
     isEvaluationScheduled = false;
     long nowNanos = loop.getActiveNanos();
     List<BrokerSession> sessions = liveness.listUpSessions();
-    ServiceEvidence evidence = new ServiceEvidence(timing, sessions, nowNanos);
+    PeerMeasurements measurements = new PeerMeasurements(timing, sessions, nowNanos);
     long toleranceNanos = getSilenceToleranceNanos(sessions, nowNanos);
     Supplier<BrokerAssignments> assignments =
         Suppliers.memoize(() -> new BrokerAssignments(metadata, traffic));
     boolean changed = false;
     for (BrokerSession session : sessions) {
-      session.isHeardByPeers = evidence.isHeardByAllWitnesses(session.identity.nodeId());
-      Symptom symptom = findSymptom(session, evidence, toleranceNanos, nowNanos);
-      ServiceRecord record = session.service;
+      session.isHeardByPeers = measurements.isHeardByAllWitnesses(session.identity.nodeId());
+      Symptom symptom = findSymptom(session, measurements, toleranceNanos, nowNanos);
+      BrokerHealthHistory record = session.service;
       changed |= record.updateSymptom(symptom, nowNanos);
       if (symptom != null
           && !record.isDemoted()
-          && shouldDemote(session, symptom.cause(), evidence, assignments.get(), sessions)) {
+          && shouldDemote(session, symptom.cause(), measurements, assignments.get(), sessions)) {
         boolean followsPeerDemotion =
             streamPeers(session, assignments.get())
                 .anyMatch(peer -> peer.wasRecentlyDemoted(nowNanos));
@@ -106,7 +106,7 @@ final class ImpairmentDetector {
   }
 
   private @Nullable Symptom findSymptom(
-      BrokerSession session, ServiceEvidence evidence, long toleranceNanos, long nowNanos) {
+      BrokerSession session, PeerMeasurements measurements, long toleranceNanos, long nowNanos) {
     if (session.heartbeat.diskImpaired()) {
       return new Symptom(Cause.DISK, "its disk is full, or its fsync does not complete");
     }
@@ -123,11 +123,11 @@ final class ImpairmentDetector {
       return new Symptom(Cause.UNRESPONSIVE, "one of its event loops has stopped reporting");
     }
     int nodeId = session.identity.nodeId();
-    Symptom silence = evidence.findSilence(nodeId);
+    Symptom silence = measurements.findSilence(nodeId);
     session.service.updateSilence(silence != null, nowNanos);
     return silence != null && session.service.getSilenceNanos(nowNanos) >= toleranceNanos
         ? silence
-        : evidence.findSlowness(nodeId);
+        : measurements.findSlowness(nodeId);
   }
 
   /**
@@ -147,7 +147,7 @@ final class ImpairmentDetector {
   private boolean shouldDemote(
       BrokerSession session,
       Cause cause,
-      ServiceEvidence evidence,
+      PeerMeasurements measurements,
       BrokerAssignments assignments,
       List<BrokerSession> sessions) {
     if (session.heartbeat.shuttingDown()) {
@@ -162,7 +162,7 @@ final class ImpairmentDetector {
     if (cause == Cause.DISK && arePeerDisksStalled(session, assignments)) {
       return false;
     }
-    if (hasFailed(session, evidence, nowNanos)) {
+    if (hasFailed(session, measurements, nowNanos)) {
       return true;
     }
     boolean isIdle = assignments.getWriteRate(session.identity.nodeId()) < IDLE_WRITE_RATE;
@@ -178,7 +178,7 @@ final class ImpairmentDetector {
         || (streamPeers(session, assignments).anyMatch(peer -> !peer.isImpaired())
             && (cause != Cause.SLOW
                 || (session.service.isConfirmed(nowNanos)
-                    && !isOnlyBusy(session.identity.nodeId(), evidence, assignments))));
+                    && !isOnlyBusy(session.identity.nodeId(), measurements, assignments))));
   }
 
   private boolean arePeerDisksStalled(BrokerSession session, BrokerAssignments assignments) {
@@ -202,22 +202,23 @@ final class ImpairmentDetector {
   }
 
   private static long countRecords(
-      List<BrokerSession> sessions, Predicate<ServiceRecord> condition) {
+      List<BrokerSession> sessions, Predicate<BrokerHealthHistory> condition) {
     return sessions.stream().filter(session -> condition.test(session.service)).count();
   }
 
   /** A stall that lasts far longer than an overload's is a failure, and no longer a suspicion. */
-  private boolean hasFailed(BrokerSession session, ServiceEvidence evidence, long nowNanos) {
+  private boolean hasFailed(BrokerSession session, PeerMeasurements measurements, long nowNanos) {
     return session.getReportSkewNanos() > timing.getReportSkewNanos()
         || session.service.getSilenceNanos(nowNanos) >= liveness.getTimeoutNanos()
-        || evidence.getDiskStallNanos(session.identity.nodeId())
+        || measurements.getDiskStallNanos(session.identity.nodeId())
             >= 2 * timing.getStallTimeoutNanos();
   }
 
   /** Returns whether a hot key, or the partitions of a peer, explain a broker's round trip. */
-  private boolean isOnlyBusy(int nodeId, ServiceEvidence evidence, BrokerAssignments assignments) {
-    if (evidence.getRoundTripNanos(nodeId)
-        >= evidence.getMedianRoundTripNanos() + timing.getOverloadedRoundTripNanos()) {
+  private boolean isOnlyBusy(
+      int nodeId, PeerMeasurements measurements, BrokerAssignments assignments) {
+    if (measurements.getRoundTripNanos(nodeId)
+        >= measurements.getMedianRoundTripNanos() + timing.getOverloadedRoundTripNanos()) {
       return false;
     }
 
@@ -228,7 +229,8 @@ final class ImpairmentDetector {
   }
 
   /** Returns the records of the live brokers that share a partition with {@code session}. */
-  private Stream<ServiceRecord> streamPeers(BrokerSession session, BrokerAssignments assignments) {
+  private Stream<BrokerHealthHistory> streamPeers(
+      BrokerSession session, BrokerAssignments assignments) {
     return assignments.getPeerIds(session.identity.nodeId()).stream()
         .flatMap(peerId -> Stream.ofNullable(liveness.getUpSession(peerId)))
         .map(peer -> peer.service);

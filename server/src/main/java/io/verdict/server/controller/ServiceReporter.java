@@ -11,7 +11,7 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogStore;
-import io.verdict.server.raft.PeerMonitor;
+import io.verdict.server.raft.health.PeerMonitor;
 import io.verdict.server.runtime.LoopContext;
 import io.verdict.server.runtime.LossMeter;
 import java.util.ArrayList;

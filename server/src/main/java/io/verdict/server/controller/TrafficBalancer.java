@@ -59,7 +59,7 @@ final class TrafficBalancer {
     imbalanceStartNanosByNodeId.forEach(
         (nodeId, startNanos) -> {
           if (nowNanos - startNanos >= config.preferredLeaderDelay().toNanos() / 3) {
-            relieveBroker(nodeId, rates, changes);
+            moveLeadersFromBroker(nodeId, rates, changes);
           }
         });
     return changes.toChanges();
@@ -89,7 +89,8 @@ final class TrafficBalancer {
   }
 
   /** Offers the busiest partitions first, so that few of them move. */
-  private void relieveBroker(int nodeId, Long2LongCounterMap rates, PartitionChanges changes) {
+  private void moveLeadersFromBroker(
+      int nodeId, Long2LongCounterMap rates, PartitionChanges changes) {
     long initialRate = rates.get(nodeId);
     List<PartitionMetadata> partitions =
         metadata.getPartitions().stream()

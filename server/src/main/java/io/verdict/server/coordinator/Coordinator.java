@@ -49,9 +49,9 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionAges;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionOwner;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.message.CoordinatorMessage.VerifyTransaction;
-import io.verdict.protocol.message.EvidenceMessage.DeferralMarks;
-import io.verdict.protocol.message.EvidenceMessage.MarkHorizon;
-import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
+import io.verdict.protocol.message.DecisionReadMessage.DeferralMarks;
+import io.verdict.protocol.message.DecisionReadMessage.MarkHorizon;
 import io.verdict.protocol.message.HealthMessage.FindTransactionalId;
 import io.verdict.protocol.message.HealthMessage.TransactionalIdResult;
 import io.verdict.protocol.message.LossMessage;
@@ -62,6 +62,16 @@ import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.KeyValueStore;
 import io.verdict.runtime.Worker;
+import io.verdict.server.coordinator.decision.BrokerLinks;
+import io.verdict.server.coordinator.decision.DecisionReader;
+import io.verdict.server.coordinator.decision.ProducerDirectory;
+import io.verdict.server.coordinator.decision.TransactionRequest;
+import io.verdict.server.coordinator.decision.VoteCollector;
+import io.verdict.server.coordinator.epoch.ProducerManager;
+import io.verdict.server.coordinator.key.KeyManager;
+import io.verdict.server.coordinator.key.KeyRequest;
+import io.verdict.server.coordinator.key.KeyStoreUsage;
+import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.ReplicaHost;
 import io.verdict.server.runtime.LoopContext;
@@ -133,7 +143,7 @@ public final class Coordinator {
     registerKeyHandlers(context.dispatcher());
     registerProducerHandlers(context.dispatcher());
     registerShardHandlers(context.dispatcher());
-    registerEvidenceHandlers(context.dispatcher());
+    registerDecisionReadHandlers(context.dispatcher());
     registerLossHandlers(context.dispatcher());
     context.cluster().addListener(new ClusterListener(context.cluster()));
     context.loop().scheduleRepeating(TICK_INTERVAL_NANOS, () -> ownedShards.forEach(Shard::onTick));
@@ -437,11 +447,11 @@ public final class Coordinator {
                 message.homeShard(), leader -> leader.evictor().handleIdleProducers(message)));
   }
 
-  private void registerEvidenceHandlers(MessageDispatcher dispatcher) {
+  private void registerDecisionReadHandlers(MessageDispatcher dispatcher) {
     dispatcher.register(
-        ReadEvidence.class,
+        DecisionRead.class,
         (connection, message) ->
-            runOnShard(message.shard(), shard -> shard.readEvidence(connection, message)));
+            runOnShard(message.shard(), shard -> shard.serveDecisionRead(connection, message)));
     dispatcher.register(
         DeferralMarks.class,
         (connection, message) ->

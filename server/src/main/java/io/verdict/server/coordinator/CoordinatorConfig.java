@@ -78,44 +78,47 @@ public record CoordinatorConfig(
         /* expectsBrokers= */ false);
   }
 
-  boolean hasPermanentKeys() {
+  public boolean hasPermanentKeys() {
     return keyRetention.equals(PERMANENT);
   }
 
   /** Returns the age of the oldest key just before its generation is dropped. */
-  double getMaxStoredDays() {
+  public double getMaxStoredDays() {
     return hasPermanentKeys()
         ? Double.POSITIVE_INFINITY
         : (double) (getKeyLifetimeMillis() + getKeyGenerationMillis()) / TimeUnit.DAYS.toMillis(1);
   }
 
   /** Returns the log time for which a key is stored. */
-  long getKeyLifetimeMillis() {
+  public long getKeyLifetimeMillis() {
     return hasPermanentKeys() ? Long.MAX_VALUE : addDriftMargin(keyRetention.plus(resolveWindow));
   }
 
   /** Returns the log time for which a key handle can close its key. */
-  long getHandleLifetimeMillis() {
+  public long getHandleLifetimeMillis() {
     return hasPermanentKeys() ? Long.MAX_VALUE : addDriftMargin(resolveWindow);
   }
 
   /** Returns the span of log time whose keys share a table and expire together. */
-  long getKeyGenerationMillis() {
+  public long getKeyGenerationMillis() {
     return getKeyLifetimeMillis() / KEY_GENERATION_COUNT;
   }
 
-  /** Returns the size of the first of the {@link OpenEndedTables}: 1 GiB by default. */
-  long getMinOpenEndedTableBytes() {
+  /**
+   * Returns the size of the first of the {@link
+   * io.verdict.server.coordinator.format.OpenEndedTables}: 1 GiB by default.
+   */
+  public long getMinOpenEndedTableBytes() {
     return LongMath.saturatedMultiply(logRetentionBytes, 4);
   }
 
   /** Returns the number of entries whose decisions' log indexes expire together. */
-  long getLogIndexesPerTable() {
+  public long getLogIndexesPerTable() {
     return logRetentionBytes / SMALL_ENTRY_BYTES + 1;
   }
 
   /** Returns the part of {@code lifetimeMillis} that is the margin for drift. */
-  static long getDriftMarginMillis(long lifetimeMillis) {
+  public static long getDriftMarginMillis(long lifetimeMillis) {
     return lifetimeMillis / (DRIFT_MARGIN_DIVISOR + 1);
   }
 

@@ -5,6 +5,11 @@ import io.verdict.protocol.message.LossMessage.LossStatus;
 import io.verdict.protocol.message.LossMessage.ShardLoss;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.transaction.LostInterval;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.format.WithheldOutcomes;
+import io.verdict.server.coordinator.state.DataLossHistory;
+import io.verdict.server.coordinator.state.LeaderLog;
+import io.verdict.server.coordinator.state.ShardState;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +41,15 @@ record LossAcknowledger(ShardState state, LeaderLog log, int maxPendingRequests)
 
   /** An acknowledgement covers earlier losses too, so the interval spans those that need one. */
   private @Nullable ShardLoss getLastLoss() {
-    Timeline.Loss last = state.getTimeline().getLastLoss();
+    DataLossHistory.Loss last = state.getLossHistory().getLastLoss();
     if (last == null) {
       return null;
     }
     WithheldOutcomes withheld = state.getWithheldOutcomes();
     LostInterval interval =
-        state.getTimeline().getLosses().stream()
+        state.getLossHistory().getLosses().stream()
             .filter(loss -> withheld.followsUnacknowledgedLoss(loss.logIndex()))
-            .map(Timeline.Loss::interval)
+            .map(DataLossHistory.Loss::interval)
             .reduce(last.interval(), LostInterval::spanInterval);
     return new ShardLoss(last.gapEndMillis(), interval, withheld.needsAcknowledgement());
   }

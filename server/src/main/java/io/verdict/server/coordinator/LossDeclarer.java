@@ -5,6 +5,10 @@ import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
+import io.verdict.server.coordinator.format.StateLogEntry;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.state.DataLossHistory;
+import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
@@ -20,7 +24,7 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
       return false;
     }
     int groupId = replica.getGroupId();
-    Timeline.Loss last = state.getTimeline().getLastLoss();
+    DataLossHistory.Loss last = state.getLossHistory().getLastLoss();
     return (last == null || !point.isDeclaredBy(groupId, last.term(), last.interval().endMillis()))
         && UnappliedTail.readTail(replica, state)
             .findRecords(StateRecord.DeclareLoss.class)
@@ -48,7 +52,7 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     if (version >= Versions.V3) {
       records.add(withholding);
     }
-    return Timeline.createLossEntry(logTimeMillis, records, context.loop().getRandom())
+    return DataLossHistory.createLossEntry(logTimeMillis, records, context.loop().getRandom())
         .encodePayload();
   }
 
@@ -71,7 +75,7 @@ record LossDeclarer(LoopContext context, Replica replica, LossPolicy policy) {
     }
     if (!state.getWithheldOutcomes().isEmpty()) {
       version = Math.max(version, Versions.V3);
-    } else if (!state.getTimeline().isEmpty()) {
+    } else if (!state.getLossHistory().isEmpty()) {
       version = Math.max(version, Versions.V2);
     }
     return Math.max(version, metadata.getClusterVersion());

@@ -2,7 +2,8 @@ package io.verdict.server.coordinator;
 
 import io.verdict.protocol.message.LossMessage.ObservedRun;
 import io.verdict.protocol.net.Clock;
-import io.verdict.server.coordinator.StateRecord.WithholdOutcomes;
+import io.verdict.server.coordinator.format.StateRecord.WithholdOutcomes;
+import io.verdict.server.coordinator.state.DataLossHistory;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,13 +12,13 @@ import java.util.concurrent.TimeUnit;
  */
 record ReplicaStart(Clock clock, long monotonicNanos, WithholdOutcomes tail) {
   /** Returns whether the rollback that lost {@code run} may have affected this shard unnoticed. */
-  boolean isRollbackUndeclared(ObservedRun run, Timeline timeline) {
+  boolean isRollbackUndeclared(ObservedRun run, DataLossHistory lossHistory) {
     if (TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - monotonicNanos)
         > run.ageMillis()) {
       return false;
     }
     // The date recognizes a declaration from before a restart of this process.
-    Timeline.Loss loss = timeline.getLastLoss();
+    DataLossHistory.Loss loss = lossHistory.getLastLoss();
     return loss == null
         || (loss.logIndex() <= tail.lastIndex()
             && loss.interval().endMillis() < clock.getWallClockMillis() - run.ageMillis());

@@ -5,12 +5,24 @@ import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.CoordinatorMessage.CommittedKeyHorizon;
 import io.verdict.protocol.message.CoordinatorMessage.GetKeyHorizon;
-import io.verdict.protocol.message.EvidenceMessage.ReadEvidence;
+import io.verdict.protocol.message.DecisionReadMessage.DecisionRead;
 import io.verdict.protocol.message.LossMessage;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.Decision;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.decision.BrokerLinks;
+import io.verdict.server.coordinator.decision.DecisionReadServer;
+import io.verdict.server.coordinator.decision.DecisionResponder;
+import io.verdict.server.coordinator.decision.DeferralMarker;
+import io.verdict.server.coordinator.decision.OrphanedTransactions;
+import io.verdict.server.coordinator.decision.TransactionRequest;
+import io.verdict.server.coordinator.format.ProducerEpoch;
+import io.verdict.server.coordinator.format.StateLogEntry;
+import io.verdict.server.coordinator.key.KeyStoreUsage;
+import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.coordinator.store.StoreScanner;
 import io.verdict.server.raft.LogReader;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.raft.StateMachine;
@@ -27,7 +39,7 @@ final class Shard implements StateMachine {
 
   final DeferralMarker deferralMarker;
   final OrphanedTransactions orphanedTransactions;
-  private final EvidenceServer evidenceServer;
+  private final DecisionReadServer decisionReadServer;
   private final LoopContext context;
   private final Replica replica;
   private final ShardStore store;
@@ -67,7 +79,7 @@ final class Shard implements StateMachine {
     this.state =
         new ShardState(GroupIds.getShard(replica.getGroupId()), shardCount, store, new byte[0]);
     this.deferralMarker = new DeferralMarker(context.identity().nodeId(), replica, () -> state);
-    this.evidenceServer = new EvidenceServer(replica, deferralMarker);
+    this.decisionReadServer = new DecisionReadServer(replica, deferralMarker);
   }
 
   Replica getReplica() {
@@ -124,7 +136,7 @@ final class Shard implements StateMachine {
     if (leader == null || start == null || !replica.isLeader()) {
       return;
     }
-    if (start.isRollbackUndeclared(report.run(), state.getTimeline())
+    if (start.isRollbackUndeclared(report.run(), state.getLossHistory())
         && lossDeclarer.selectVersion(state) >= Versions.V2) {
       onLeadershipLost();
       declarationIndex =
@@ -136,8 +148,8 @@ final class Shard implements StateMachine {
     }
   }
 
-  void readEvidence(Connection connection, ReadEvidence request) {
-    evidenceServer.readEvidence(connection, request, state);
+  void serveDecisionRead(Connection connection, DecisionRead request) {
+    decisionReadServer.serveDecisionRead(connection, request, state);
   }
 
   /** Returns whether {@code request} is held, to run again once this replica serves or fails to. */
@@ -270,8 +282,8 @@ final class Shard implements StateMachine {
     store.expireCopy(
         horizon.keyHorizonMillis(),
         new StoreScanner.AppliedEntry(horizon.appliedIndex(), horizon.logTimeMillis()));
-    // With an empty timeline a recovery may declare no loss, which dropExpiredKeys relies on.
-    if (!state.getTimeline().isEmpty()) {
+    // With an empty loss history a recovery may declare no loss, which dropExpiredKeys relies on.
+    if (!state.getLossHistory().isEmpty()) {
       store.dropExpiredKeys(horizon.keyHorizonMillis());
     }
   }

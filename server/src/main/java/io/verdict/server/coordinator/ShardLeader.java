@@ -1,5 +1,21 @@
 package io.verdict.server.coordinator;
 
+import io.verdict.server.coordinator.decision.BrokerLinks;
+import io.verdict.server.coordinator.decision.CurrentTransactionFinder;
+import io.verdict.server.coordinator.decision.DecisionReader;
+import io.verdict.server.coordinator.decision.DecisionResponder;
+import io.verdict.server.coordinator.decision.DeferralMarker;
+import io.verdict.server.coordinator.decision.DeletionMarker;
+import io.verdict.server.coordinator.decision.ProducerDirectory;
+import io.verdict.server.coordinator.decision.TransactionManager;
+import io.verdict.server.coordinator.epoch.EpochAllocator;
+import io.verdict.server.coordinator.epoch.EpochEvictor;
+import io.verdict.server.coordinator.epoch.EpochPropagator;
+import io.verdict.server.coordinator.epoch.ProducerManager;
+import io.verdict.server.coordinator.key.KeyManager;
+import io.verdict.server.coordinator.state.LeaderLog;
+import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.ShardStore;
 import io.verdict.server.raft.Replica;
 import io.verdict.server.runtime.LoopContext;
 

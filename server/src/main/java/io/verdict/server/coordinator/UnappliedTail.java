@@ -1,7 +1,11 @@
 package io.verdict.server.coordinator;
 
 import io.verdict.protocol.log.LogEntry;
-import io.verdict.server.coordinator.StateRecord.WithholdOutcomes;
+import io.verdict.server.coordinator.format.StateLogEntry;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.format.StateRecord.WithholdOutcomes;
+import io.verdict.server.coordinator.format.WithheldOutcomes;
+import io.verdict.server.coordinator.state.ShardState;
 import io.verdict.server.raft.Replica;
 import java.util.ArrayList;
 import java.util.List;

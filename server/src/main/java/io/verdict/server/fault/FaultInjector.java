@@ -13,7 +13,7 @@ import io.verdict.runtime.Disk;
 import io.verdict.runtime.FileDisk;
 import io.verdict.runtime.ProcessFaults;
 import io.verdict.runtime.Worker;
-import io.verdict.server.raft.RaftHost;
+import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -18,8 +18,8 @@ import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
 import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
 import io.verdict.protocol.message.GatewayMessage.LeaderResponse;
 import io.verdict.protocol.message.GatewayMessage.ProbeGateway;
+import io.verdict.protocol.message.GatewayMessage.QuorumLease;
 import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
-import io.verdict.protocol.message.GatewayMessage.ShardEvidence;
 import io.verdict.protocol.metadata.MetadataDelta;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
@@ -103,7 +103,7 @@ public final class Gateway implements ClusterView.Listener {
     dispatcher.register(
         DetachProducer.class, (connection, request) -> gateway.removeConnection(connection, true));
     cluster.addListener(gateway);
-    long intervalNanos = new ClientTiming(cluster.getTiming()).getEvidencePollNanos();
+    long intervalNanos = new ClientTiming(cluster.getTiming()).getLeasePollNanos();
     context.loop().scheduleRepeating(intervalNanos, gateway::runTimers);
     new RemoteClients(dispatcher, gateway.router).registerHandlers();
   }
@@ -239,7 +239,7 @@ public final class Gateway implements ClusterView.Listener {
       producer.probeNanos = probe.requestNanos();
       connection.send(
           new GatewayStatus(
-              probe.requestNanos(), producer.identity.clientId(), cluster.getShardEvidence()));
+              probe.requestNanos(), producer.identity.clientId(), cluster.getQuorumLeases()));
     }
   }
 
@@ -247,7 +247,7 @@ public final class Gateway implements ClusterView.Listener {
     RoutesChanged announcement = new RoutesChanged(reroutedGroupIds.toIntArray());
     reroutedGroupIds.clear();
     boolean hasElection = !Arrays.stream(announcement.groupIds()).allMatch(GroupIds::isPartition);
-    List<ShardEvidence> evidence = cluster.getShardEvidence();
+    List<QuorumLease> evidence = cluster.getQuorumLeases();
     for (Producer producer : producers.values()) {
       if (hasElection) {
         producer.connection.send(

@@ -195,12 +195,12 @@ public final class Diagnosis {
       addNodeProblem(Kind.NODE_ISOLATED, node.id(), "answers, but the controllers do not hear it");
     } else if (cluster.hasQuorum()
         && node.groups() != null
-        && node.groups().unheardLeaderCount() > 0) {
+        && node.groups().unconfirmedQuorumCount() > 0) {
       addNodeProblem(
           Kind.NODE_ISOLATED,
           node.id(),
           "does not hear the leaders of %d of the controllers' logs"
-              .formatted(node.groups().unheardLeaderCount()));
+              .formatted(node.groups().unconfirmedQuorumCount()));
     }
     if (node.countUnderReplicatedGroups() > 0) {
       addNodeProblem(

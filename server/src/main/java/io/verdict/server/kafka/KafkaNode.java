@@ -1,6 +1,5 @@
 package io.verdict.server.kafka;
 
-import io.verdict.server.broker.Broker;
 import io.verdict.server.kafka.admin.AdminApis;
 import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
@@ -10,6 +9,7 @@ import io.verdict.server.kafka.fetch.FetchNode;
 import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
 import io.verdict.server.kafka.metadata.MetadataApis;
 import io.verdict.server.kafka.produce.ProduceApis;
+import io.verdict.server.partition.Broker;
 import io.verdict.server.runtime.LoopContext;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.verdict.server.node;
 
-import io.verdict.server.broker.Broker;
 import io.verdict.server.controller.BrokerRegistration;
 import io.verdict.server.controller.Controller;
 import io.verdict.server.coordinator.Coordinator;
-import io.verdict.server.raft.RaftHost;
+import io.verdict.server.partition.Broker;
+import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.runtime.LoopContext;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package io.verdict.server.node;
 import io.verdict.runtime.Disk;
 import io.verdict.runtime.DiskSpace;
 import io.verdict.runtime.FileDisk;
-import io.verdict.server.coordinator.RocksDbLibrary;
+import io.verdict.server.coordinator.store.RocksDbLibrary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;

@@ -12,14 +12,14 @@ import io.verdict.protocol.net.NodeIdentity;
  *
  * @param generation {@link #FOUNDING_GENERATION}, or random for a replica that was created later
  */
-record Member(int nodeId, long directoryId, long generation) {
-  static final long FOUNDING_GENERATION = 0;
+public record Member(int nodeId, long directoryId, long generation) {
+  public static final long FOUNDING_GENERATION = 0;
 
-  static Member createFounder(ReplicaId id) {
+  public static Member createFounder(ReplicaId id) {
     return new Member(id.nodeId(), id.directoryId(), FOUNDING_GENERATION);
   }
 
-  static Member createFromPeer(Connection connection, long generation) {
+  public static Member createFromPeer(Connection connection, long generation) {
     NodeIdentity node = requireNonNull(connection.getPeer().node());
     return new Member(node.nodeId(), node.directoryId(), generation);
   }

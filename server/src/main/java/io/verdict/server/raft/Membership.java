@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param rejoiningNodeIds nodes whose former identity was removed and whose new one is still to be
  *     added; they remain targets if the leader changes in between
  */
-record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
+public record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
   private static final Codec<Payload> CODEC = Codec.of(Payload.class);
 
   /** The format of a membership entry. The tag is its version. */
@@ -26,28 +26,28 @@ record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
     record Version1(Membership membership) implements Payload {}
   }
 
-  Membership {
+  public Membership {
     voters = voters.stream().sorted(Comparator.comparingInt(Member::nodeId)).toList();
   }
 
-  static Membership decode(byte[] payload) {
+  public static Membership decode(byte[] payload) {
     return ((Payload.Version1) CODEC.decode(payload)).membership();
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return CODEC.encode(new Payload.Version1(this));
   }
 
-  int getMajorityCount() {
+  public int getMajorityCount() {
     return voters.size() / 2 + 1;
   }
 
-  boolean hasMajority(Predicate<Member> condition) {
+  public boolean hasMajority(Predicate<Member> condition) {
     return voters.stream().filter(condition).count() >= getMajorityCount();
   }
 
   /** Returns the index of {@code nodeId} in the voters, or -1. */
-  int findVoterIndex(int nodeId) {
+  public int findVoterIndex(int nodeId) {
     for (int i = 0; i < voters.size(); i++) {
       if (voters.get(i).nodeId() == nodeId) {
         return i;
@@ -60,7 +60,7 @@ record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
    * Returns 0 for a group's preferred leader. Consecutive groups prefer consecutive nodes. Further
    * ranks alternate between both sides of that node, so that two failures burden two survivors.
    */
-  int getRank(int nodeId, int groupId) {
+  public int getRank(int nodeId, int groupId) {
     int voterIndex = findVoterIndex(nodeId);
     int voterCount = voters.size();
     if (voterIndex < 0) {
@@ -70,26 +70,26 @@ record Membership(List<Member> voters, List<Integer> rejoiningNodeIds) {
     return Math.max(0, Math.min(2 * distance - 1, 2 * (voterCount - distance)));
   }
 
-  List<ReplicaId> getReplicaIds() {
+  public List<ReplicaId> getReplicaIds() {
     return voters.stream()
         .map(voter -> new ReplicaId(voter.nodeId(), voter.directoryId()))
         .toList();
   }
 
-  int[] getNodeIds() {
+  public int[] getNodeIds() {
     return IntStream.concat(
             voters.stream().mapToInt(Member::nodeId), rejoiningNodeIds.stream().mapToInt(id -> id))
         .toArray();
   }
 
-  Membership addVoter(Member member) {
+  public Membership addVoter(Member member) {
     List<Member> newVoters = new ArrayList<>(voters);
     newVoters.add(member);
     return new Membership(
         newVoters, rejoiningNodeIds.stream().filter(id -> id != member.nodeId()).toList());
   }
 
-  Membership removeVoter(Member member, boolean rejoins) {
+  public Membership removeVoter(Member member, boolean rejoins) {
     List<Integer> newRejoiningNodeIds = new ArrayList<>(rejoiningNodeIds);
     if (rejoins) {
       newRejoiningNodeIds.add(member.nodeId());

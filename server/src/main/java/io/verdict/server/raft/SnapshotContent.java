@@ -4,7 +4,7 @@ import io.verdict.protocol.codec.Codec;
 import io.verdict.protocol.codec.Tag;
 
 /** The format of {@link Snapshot#data}. The tag is its version. */
-sealed interface SnapshotContent {
+public sealed interface SnapshotContent {
   Codec<SnapshotContent> CODEC = Codec.of(SnapshotContent.class);
 
   /** Returns the generation of the replica that stores the snapshot. */

@@ -8,6 +8,7 @@ import io.verdict.protocol.message.CoordinatorMessage.OpenProducerResponse;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.transaction.Shards;
 import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.store.RocksDbStoreFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

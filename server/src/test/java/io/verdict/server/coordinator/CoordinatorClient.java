@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * A minimal client of the coordinator's messages, confined to one simulated or real event loop. It
  * has at most one pending request per transaction or request id.
  */
-final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener {
+public final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener {
   private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final Set<ErrorCode> RETRIABLE_ERRORS =
       Set.of(ErrorCode.NOT_LEADER, ErrorCode.NO_QUORUM, ErrorCode.OVERLOADED, ErrorCode.DISK_FULL);
@@ -73,7 +73,7 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
     return loop;
   }
 
-  ClusterView getCluster() {
+  public ClusterView getCluster() {
     return cluster;
   }
 
@@ -81,27 +81,27 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
     messageListener = listener;
   }
 
-  CompletableFuture<OpenProducerResponse> openProducer(String transactionalId) {
+  public CompletableFuture<OpenProducerResponse> openProducer(String transactionalId) {
     return reopenProducer(transactionalId, -1, -1);
   }
 
-  CompletableFuture<OpenProducerResponse> reopenProducer(
+  public CompletableFuture<OpenProducerResponse> reopenProducer(
       String transactionalId, long producerId, int epoch) {
     int shard = Shards.getHomeShard(transactionalId, shardCount);
     return openProducer(
         new OpenProducer(createRequestId(), shard, transactionalId, producerId, epoch));
   }
 
-  CompletableFuture<OpenProducerResponse> openProducer(OpenProducer request) {
+  public CompletableFuture<OpenProducerResponse> openProducer(OpenProducer request) {
     return sendRequest(request.requestId(), request.shard(), request, OpenProducerResponse.class);
   }
 
-  void closeProducer(long producerId, int epoch) {
+  public void closeProducer(long producerId, int epoch) {
     int groupId = GroupIds.getShardGroupId(Shards.getHomeShard(producerId, shardCount));
     cluster.sendToLeader(groupId, new CloseProducer(producerId, epoch));
   }
 
-  CompletableFuture<ProducerStatus> checkProducer(long producerId, int epoch) {
+  public CompletableFuture<ProducerStatus> checkProducer(long producerId, int epoch) {
     long requestId = createRequestId();
     return sendRequest(
         requestId,
@@ -110,12 +110,13 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
         ProducerStatus.class);
   }
 
-  CompletableFuture<TransactionStatus> commitTransaction(TransactionId id, @Nullable String key) {
+  public CompletableFuture<TransactionStatus> commitTransaction(
+      TransactionId id, @Nullable String key) {
     return sendRequest(
         id, id.shard(), new CommitTransaction(id, NO_PARTICIPANTS, key), TransactionStatus.class);
   }
 
-  CompletableFuture<TransactionStatus> resolveTransaction(TransactionId id) {
+  public CompletableFuture<TransactionStatus> resolveTransaction(TransactionId id) {
     return sendRequest(
         id,
         id.shard(),
@@ -123,11 +124,11 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
         TransactionStatus.class);
   }
 
-  CompletableFuture<TransactionStatus> getStatus(TransactionId id) {
+  public CompletableFuture<TransactionStatus> getStatus(TransactionId id) {
     return sendRequest(id, id.shard(), new GetTransactionStatus(id), TransactionStatus.class);
   }
 
-  CompletableFuture<KeyStatus> lookupKey(String key) {
+  public CompletableFuture<KeyStatus> lookupKey(String key) {
     long requestId = createRequestId();
     return sendRequest(
         requestId,
@@ -136,7 +137,7 @@ final class CoordinatorClient implements ConnectionHandler, ClusterView.Listener
         KeyStatus.class);
   }
 
-  CompletableFuture<KeyStatus> resolveKey(String key, long handleLogTimeMillis) {
+  public CompletableFuture<KeyStatus> resolveKey(String key, long handleLogTimeMillis) {
     long requestId = createRequestId();
     return sendRequest(
         requestId,

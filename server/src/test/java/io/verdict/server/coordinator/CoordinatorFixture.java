@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A running cluster with short retention periods, a client and an open producer. */
-abstract class CoordinatorFixture {
-  static final int SHARD_COUNT = SimulatedControllers.SHARD_COUNT;
-  static final Duration KEY_RETENTION = Duration.ofSeconds(40);
-  static final Duration RESOLVE_WINDOW = Duration.ofSeconds(20);
-  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(200);
-  static final CoordinatorConfig CONFIG =
+public abstract class CoordinatorFixture {
+  public static final int SHARD_COUNT = SimulatedControllers.SHARD_COUNT;
+  public static final Duration KEY_RETENTION = Duration.ofSeconds(40);
+  public static final Duration RESOLVE_WINDOW = Duration.ofSeconds(20);
+  public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(200);
+  public static final CoordinatorConfig CONFIG =
       new CoordinatorConfig(KEY_RETENTION, RESOLVE_WINDOW, IDLE_TIMEOUT, 1_000, 200_000, 16 << 10);
-  static final CoordinatorConfig PERMANENT_CONFIG =
+  public static final CoordinatorConfig PERMANENT_CONFIG =
       new CoordinatorConfig(
           CoordinatorConfig.DEFAULT.keyRetention(),
           RESOLVE_WINDOW,
@@ -38,23 +38,23 @@ abstract class CoordinatorFixture {
           1_000,
           200_000,
           16 << 10);
-  static final String TRANSACTIONAL_ID = "checkout-1";
-  static final int HOME_SHARD = Shards.getHomeShard(TRANSACTIONAL_ID, SHARD_COUNT);
-  static final int OTHER_SHARD = (HOME_SHARD + 1) % SHARD_COUNT;
-  static final String KEY = "order-1842";
-  static final int KEY_SHARD = Shards.getKeyShard(KEY, SHARD_COUNT);
+  public static final String TRANSACTIONAL_ID = "checkout-1";
+  public static final int HOME_SHARD = Shards.getHomeShard(TRANSACTIONAL_ID, SHARD_COUNT);
+  public static final int OTHER_SHARD = (HOME_SHARD + 1) % SHARD_COUNT;
+  public static final String KEY = "order-1842";
+  public static final int KEY_SHARD = Shards.getKeyShard(KEY, SHARD_COUNT);
 
-  SimulatedControllers cluster;
-  Simulator simulator;
-  ClientHost client;
-  OpenProducerResponse producer;
+  public SimulatedControllers cluster;
+  public Simulator simulator;
+  public ClientHost client;
+  public OpenProducerResponse producer;
 
   @BeforeEach
-  void startCluster() {
+  public void startCluster() {
     startCluster(StorageConfig.TINY, CONFIG);
   }
 
-  void startCluster(StorageConfig storage, CoordinatorConfig config) {
+  public void startCluster(StorageConfig storage, CoordinatorConfig config) {
     cluster = new SimulatedControllers(1, storage, config);
     simulator = cluster.simulator;
     client = cluster.startClient();
@@ -63,43 +63,43 @@ abstract class CoordinatorFixture {
     client.received().clear();
   }
 
-  OpenProducerResponse openProducer(String transactionalId) {
+  public OpenProducerResponse openProducer(String transactionalId) {
     OpenProducerResponse response =
         cluster.runCall(client, caller -> caller.openProducer(transactionalId));
     assertThat(response.error()).isEqualTo(ErrorCode.NONE);
     return response;
   }
 
-  TransactionId createId(int shard, long sequence) {
+  public TransactionId createId(int shard, long sequence) {
     return createId(producer, shard, sequence);
   }
 
-  static TransactionId createId(OpenProducerResponse owner, int shard, long sequence) {
+  public static TransactionId createId(OpenProducerResponse owner, int shard, long sequence) {
     return new TransactionId(owner.producerId(), owner.epoch(), shard, sequence);
   }
 
-  static CommitTransaction createCommit(TransactionId id, @Nullable String key) {
+  public static CommitTransaction createCommit(TransactionId id, @Nullable String key) {
     return new CommitTransaction(id, CoordinatorClient.NO_PARTICIPANTS, key);
   }
 
-  static AbortTransaction createAbort(TransactionId id, AbortReason reason) {
+  public static AbortTransaction createAbort(TransactionId id, AbortReason reason) {
     return new AbortTransaction(id, CoordinatorClient.NO_PARTICIPANTS, reason);
   }
 
-  Decision commitTransaction(TransactionId id, @Nullable String key) {
+  public Decision commitTransaction(TransactionId id, @Nullable String key) {
     return cluster.runCall(client, caller -> caller.commitTransaction(id, key)).decision();
   }
 
-  Decision resolveTransaction(TransactionId id) {
+  public Decision resolveTransaction(TransactionId id) {
     return cluster.runCall(client, caller -> caller.resolveTransaction(id)).decision();
   }
 
-  TransactionStatus getStatus(TransactionId id) {
+  public TransactionStatus getStatus(TransactionId id) {
     return cluster.runCall(client, caller -> caller.getStatus(id));
   }
 
   /** Runs a request for each id concurrently, and returns the decisions in order. */
-  List<Decision> runConcurrently(
+  public List<Decision> runConcurrently(
       List<TransactionId> ids,
       Function<TransactionId, CompletableFuture<TransactionStatus>> request) {
     return cluster.runCall(
@@ -114,7 +114,7 @@ abstract class CoordinatorFixture {
   }
 
   /** Sends {@code messages} once to the shard's leader, and returns the responses of one second. */
-  <T> List<T> exchangeMessages(int shard, Class<T> responseType, Message... messages) {
+  public <T> List<T> exchangeMessages(int shard, Class<T> responseType, Message... messages) {
     client.received().clear();
     cluster.sendMessages(client, cluster.waitForLeader(shard), shard, messages);
     simulator.runFor(Duration.ofSeconds(1));
@@ -122,7 +122,7 @@ abstract class CoordinatorFixture {
   }
 
   /** Holds back the commit requests that {@code sender} sends from now on. */
-  void delayCommits(ClientHost sender, Duration delay) {
+  public void delayCommits(ClientHost sender, Duration delay) {
     simulator
         .getNetwork()
         .setInterceptor(

@@ -10,6 +10,7 @@ import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.protocol.timing.Timing;
 import io.verdict.runtime.FileDisk;
+import io.verdict.server.coordinator.store.RocksDbStoreFactory;
 import io.verdict.server.node.ComponentConfigs;
 import io.verdict.server.node.Node;
 import io.verdict.server.node.NodeConfig;
@@ -36,12 +37,12 @@ import org.HdrHistogram.Histogram;
 import org.slf4j.LoggerFactory;
 
 /** Three controllers and a client in this process, on real sockets, files and RocksDB. */
-final class MeasuredControllers implements AutoCloseable {
+public final class MeasuredControllers implements AutoCloseable {
   static final int NODE_COUNT = 3;
-  static final int SHARD_COUNT = 5;
+  public static final int SHARD_COUNT = 5;
   private static final int LOOP_COUNT = 4;
 
-  final CoordinatorClient client;
+  public final CoordinatorClient client;
   private final Path directory;
   private final long storeMemoryBytes;
   private final List<Controller> controllers = new ArrayList<>();
@@ -56,7 +57,7 @@ final class MeasuredControllers implements AutoCloseable {
       RocksDbStoreFactory stores,
       FileDisk disk) {}
 
-  MeasuredControllers(Path directory, long storeMemoryBytes) throws IOException {
+  public MeasuredControllers(Path directory, long storeMemoryBytes) throws IOException {
     this.directory = directory;
     this.storeMemoryBytes = storeMemoryBytes;
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
@@ -80,7 +81,7 @@ final class MeasuredControllers implements AutoCloseable {
             .join();
   }
 
-  static Path getStoreDirectory(Path directory, int nodeId) {
+  public static Path getStoreDirectory(Path directory, int nodeId) {
     return directory.resolve("store-" + nodeId);
   }
 
@@ -138,7 +139,7 @@ final class MeasuredControllers implements AutoCloseable {
   }
 
   /** Stops a node without a handover or a flush. */
-  void stopNode(int nodeId) throws IOException {
+  public void stopNode(int nodeId) throws IOException {
     RunningNode running = nodes.remove(nodeId);
     running.network().close();
     running.workers().close();
@@ -168,26 +169,26 @@ final class MeasuredControllers implements AutoCloseable {
         .join();
   }
 
-  int getLeaderId(int shard) {
+  public int getLeaderId(int shard) {
     return runCall(
         () ->
             CompletableFuture.completedFuture(
                 client.getCluster().getLeaderId(GroupIds.getShardGroupId(shard))));
   }
 
-  <T> T runCall(Supplier<CompletableFuture<T>> call) {
+  public <T> T runCall(Supplier<CompletableFuture<T>> call) {
     return CompletableFuture.completedFuture(call)
         .thenComposeAsync(Supplier::get, client.getLoop())
         .join();
   }
 
-  static long measureDiskBytes(Path path) throws IOException {
+  public static long measureDiskBytes(Path path) throws IOException {
     try (Stream<Path> files = Files.walk(path)) {
       return files.mapToLong(file -> file.toFile().length()).sum();
     }
   }
 
-  static long measureHeapMebibytes() {
+  public static long measureHeapMebibytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20;
   }
@@ -200,7 +201,7 @@ final class MeasuredControllers implements AutoCloseable {
         .sum();
   }
 
-  static String formatLatencies(Histogram micros) {
+  public static String formatLatencies(Histogram micros) {
     return "count=%d p50=%d us p99=%d us p99.9=%d us max=%d us"
         .formatted(
             micros.getTotalCount(),
@@ -210,7 +211,7 @@ final class MeasuredControllers implements AutoCloseable {
             micros.getMaxValue());
   }
 
-  static void haltProcess(Throwable failure) {
+  public static void haltProcess(Throwable failure) {
     LoggerFactory.getLogger(MeasuredControllers.class).error("Fatal error", failure);
     Runtime.getRuntime().halt(1);
   }

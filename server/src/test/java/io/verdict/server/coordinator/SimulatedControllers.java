@@ -31,34 +31,34 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Three complete controller nodes in the simulator, with no brokers. */
-final class SimulatedControllers {
+public final class SimulatedControllers {
   static final int NODE_COUNT = 3;
   static final int SHARD_COUNT = 3;
-  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   final Simulator simulator;
-  final List<ControllerHost> hosts = new ArrayList<>();
+  public final List<ControllerHost> hosts = new ArrayList<>();
   private final List<Controller> controllers = new ArrayList<>();
   private ComponentConfigs configs;
   private int clientCount;
 
   /** A machine whose disk and stores outlive its processes. */
-  final class ControllerHost {
-    final Controller controller;
-    final SimulatedDisk disk = new SimulatedDisk(simulator);
-    SimulatedKeyValueStores stores = new SimulatedKeyValueStores(simulator.getRandom());
-    SimulatedProcess process;
+  public final class ControllerHost {
+    public final Controller controller;
+    public final SimulatedDisk disk = new SimulatedDisk(simulator);
+    public SimulatedKeyValueStores stores = new SimulatedKeyValueStores(simulator.getRandom());
+    public SimulatedProcess process;
     Node node;
 
     ControllerHost(Controller controller) {
       this.controller = controller;
     }
 
-    String getName() {
+    public String getName() {
       return controller.address().host();
     }
 
-    void startNode() {
+    public void startNode() {
       process = simulator.startProcess(getName(), 2);
       process.attachDisk(disk);
       NodeConfig config =
@@ -83,13 +83,13 @@ final class SimulatedControllers {
       }
     }
 
-    void eraseData() {
+    public void eraseData() {
       disk.eraseContents();
       stores = new SimulatedKeyValueStores(simulator.getRandom());
     }
 
     /** Returns null until the node serves. */
-    @Nullable Replica getReplica(int shard) {
+    public @Nullable Replica getReplica(int shard) {
       return node.getServingLoops().getNow(List.of()).stream()
           .flatMap(loop -> loop.coordinator().getReplicas().stream())
           .filter(replica -> replica.getGroupId() == GroupIds.getShardGroupId(shard))
@@ -97,20 +97,21 @@ final class SimulatedControllers {
           .orElse(null);
     }
 
-    boolean isLeader(int shard) {
+    public boolean isLeader(int shard) {
       Replica replica = getReplica(shard);
       return process.isAlive() && replica != null && replica.isLeader();
     }
   }
 
   /** A client process, and every message that it has received. */
-  record ClientHost(SimulatedProcess process, CoordinatorClient client, List<Message> received) {
+  public record ClientHost(
+      SimulatedProcess process, CoordinatorClient client, List<Message> received) {
     /** Runs {@code action} on the client's loop. */
     <T> CompletableFuture<T> startCall(Function<CoordinatorClient, CompletableFuture<T>> action) {
       return CompletableFuture.completedFuture(client).thenComposeAsync(action, client.getLoop());
     }
 
-    <T> List<T> getReceived(Class<T> type) {
+    public <T> List<T> getReceived(Class<T> type) {
       return received.stream().filter(type::isInstance).map(type::cast).toList();
     }
   }
@@ -133,7 +134,7 @@ final class SimulatedControllers {
   }
 
   /** Changes the configuration of the nodes that start from now on. */
-  void setConfig(CoordinatorConfig config) {
+  public void setConfig(CoordinatorConfig config) {
     configs =
         new ComponentConfigs(
             configs.storage(),
@@ -143,12 +144,12 @@ final class SimulatedControllers {
             configs.broker());
   }
 
-  ClientHost startClient() {
+  public ClientHost startClient() {
     return startClient(ClusterClient.Role.CLIENT);
   }
 
   /** With the role NODE, the client may send what brokers send. */
-  ClientHost startClient(ClusterClient.Role role) {
+  public ClientHost startClient(ClusterClient.Role role) {
     SimulatedProcess process = simulator.startProcess("client" + clientCount++, 1);
     EventLoop loop = process.getLoops().get(0);
     if (role == ClusterClient.Role.NODE) {
@@ -168,7 +169,8 @@ final class SimulatedControllers {
   }
 
   /** Sends {@code messages} once, in one iteration, to a shard's replica on {@code target}. */
-  void sendMessages(ClientHost source, ControllerHost target, int shard, Message... messages) {
+  public void sendMessages(
+      ClientHost source, ControllerHost target, int shard, Message... messages) {
     EventLoop loop = source.client().getLoop();
     loop.execute(
         () -> {
@@ -179,7 +181,7 @@ final class SimulatedControllers {
         });
   }
 
-  <T> T runCall(ClientHost host, Function<CoordinatorClient, CompletableFuture<T>> action) {
+  public <T> T runCall(ClientHost host, Function<CoordinatorClient, CompletableFuture<T>> action) {
     return waitFor(host.startCall(action));
   }
 
@@ -188,19 +190,19 @@ final class SimulatedControllers {
     return future.join();
   }
 
-  ControllerHost waitForLeader(int shard) {
+  public ControllerHost waitForLeader(int shard) {
     simulator.runUntil(
         () -> hosts.stream().filter(host -> host.isLeader(shard)).count() == 1, TIMEOUT);
     return hosts.stream().filter(host -> host.isLeader(shard)).findAny().orElseThrow();
   }
 
-  void isolateFromControllers(ControllerHost isolated) {
+  public void isolateFromControllers(ControllerHost isolated) {
     List<String> others =
         hosts.stream().filter(host -> !host.equals(isolated)).map(ControllerHost::getName).toList();
     simulator.getNetwork().partitionHosts(List.of(isolated.getName()), others);
   }
 
-  void restartAllAfterPowerLoss() {
+  public void restartAllAfterPowerLoss() {
     hosts.forEach(host -> host.process.losePower());
     hosts.forEach(ControllerHost::startNode);
   }

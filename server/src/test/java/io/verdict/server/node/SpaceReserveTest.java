@@ -3,8 +3,8 @@ package io.verdict.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.verdict.runtime.FileDisk;
-import io.verdict.server.coordinator.RocksDbLibrary;
-import io.verdict.server.coordinator.SmallFileSystem;
+import io.verdict.server.coordinator.store.RocksDbLibrary;
+import io.verdict.server.coordinator.store.SmallFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -16,7 +16,7 @@ final class TimeLimits {
   static final long ABORT_NANOS = PromiseLimits.ABORT_NANOS;
 
   /** Promise 7: from the loss of a quorum until the first refusal, with the default timing. */
-  static final long QUORUM_LOSS_DETECTION_NANOS = Timing.DEFAULT.getQuorumEvidenceNanos();
+  static final long QUORUM_LOSS_DETECTION_NANOS = Timing.DEFAULT.getQuorumLeaseNanos();
 
   /** Promise 7: a call that takes longer than this was queued. */
   static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -1,11 +1,11 @@
 package io.verdict.server.kafka.admin;
 
-import io.verdict.server.broker.Partition;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.partition.Partition;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -3,7 +3,7 @@ package io.verdict.server.kafka.common;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
-import io.verdict.server.broker.Partition;
+import io.verdict.server.partition.Partition;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package io.verdict.server.kafka.fetch;
 
-import io.verdict.server.broker.Partition;
-import io.verdict.server.broker.PartitionReader;
-import io.verdict.server.broker.ReadResult;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.read.PartitionReader;
+import io.verdict.server.partition.read.ReadResult;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -1,8 +1,5 @@
 package io.verdict.server.kafka.fetch;
 
-import io.verdict.server.broker.Broker;
-import io.verdict.server.broker.EpochOffset;
-import io.verdict.server.broker.Partition;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
@@ -10,6 +7,9 @@ import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.partition.Broker;
+import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.log.EpochOffset;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;

@@ -1,8 +1,8 @@
 package io.verdict.server.kafka.produce;
 
-import io.verdict.server.broker.BatchSequence;
 import io.verdict.server.kafka.connection.ConnectionAttachment;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.partition.batch.BatchSequence;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,0 +1,208 @@
+package io.verdict.client.internal.admin;
+
+import io.verdict.client.Committed;
+import io.verdict.client.FinalOutcome;
+import io.verdict.client.KeyCoverage;
+import io.verdict.client.KeyStatus;
+import io.verdict.client.VerdictException;
+import io.verdict.client.internal.KeyCreationTime;
+import io.verdict.client.internal.admin.AdminSession.Call;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKey;
+import io.verdict.protocol.message.CoordinatorMessage.LookupKeyHandle;
+import io.verdict.protocol.message.CoordinatorMessage.QueryDatedKey;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveDatedHandle;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.KeyHandle;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.Shards;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol of the admin calls about idempotency keys. Confined to the event loop. */
+public record KeyCalls(AdminSession session, Clock clock) {
+  static final String VERSION_ERROR =
+      "A key's creation time needs cluster version 2; upgrade every node first";
+
+  /** Less than any restore takes, and than the key horizon's allowance for delays. */
+  private static final long MAX_AGE_ERROR_MILLIS = 1_000;
+
+  void resolveHandle(Call<FinalOutcome> call, KeyHandle handle) {
+    if (handle.hasCreationTime()) {
+      call.runWithMetadata(
+          () ->
+              sendResolution(
+                  call, handle, session.cluster.getMetadata().getClusterVersion() >= Versions.V3));
+    } else {
+      sendResolution(call, handle, /* isDated= */ false);
+    }
+  }
+
+  private void sendResolution(Call<FinalOutcome> call, KeyHandle handle, boolean isDated) {
+    sendRequest(
+        call,
+        handle.key(),
+        requestId ->
+            isDated
+                ? new ResolveDatedHandle(requestId, handle.key(), handle.logTimeMillis())
+                : new ResolveKey(requestId, handle.key(), handle.logTimeMillis()),
+        response ->
+            convertStatus(
+                call, handle.key(), response, status -> call.complete(toOutcome(handle, status))));
+  }
+
+  public void lookupHandle(Call<KeyStatus> call, KeyHandle handle) {
+    handle.checkCluster(session.getDescription().clusterId());
+    call.runWithMetadata(
+        () ->
+            sendRequest(
+                call,
+                handle.key(),
+                requestId ->
+                    session.cluster.getMetadata().getClusterVersion() >= Versions.V3
+                        ? new LookupKeyHandle(
+                            requestId,
+                            handle.key(),
+                            handle.logTimeMillis(),
+                            handle.hasCreationTime())
+                        : new LookupKey(requestId, handle.key()),
+                response -> convertStatus(call, handle.key(), response, call::complete)));
+  }
+
+  public void queryKey(
+      Call<KeyStatus> call, String key, @Nullable KeyCreationTime creationTime, boolean resolve) {
+    if (creationTime == null) {
+      sendRequest(
+          call,
+          key,
+          requestId ->
+              resolve
+                  ? new ResolveKey(requestId, key, ResolveKey.NO_HANDLE)
+                  : new LookupKey(requestId, key),
+          response -> convertStatus(call, key, response, call::complete));
+      return;
+    }
+    call.runWithMetadata(
+        () -> {
+          if (!isUpgraded()) {
+            throw new VerdictException(ErrorCode.INVALID_REQUEST, VERSION_ERROR);
+          }
+          sendDatedQuery(call, key, creationTime, resolve, 0);
+        });
+  }
+
+  /**
+   * The key ages while its request is delayed or resent, so a late negative answer with a limited
+   * coverage is asked for again. The repetition adds {@code marginMillis} to the age, and may take
+   * that much longer.
+   */
+  private void sendDatedQuery(
+      Call<KeyStatus> call,
+      String key,
+      KeyCreationTime creationTime,
+      boolean resolve,
+      long marginMillis) {
+    long sendNanos = clock.getMonotonicNanos();
+    long ageMillis =
+        Math.min(creationTime.computeAgeMillis(clock), Long.MAX_VALUE - marginMillis)
+            + marginMillis;
+    sendRequest(
+        call,
+        key,
+        requestId -> new QueryDatedKey(requestId, key, ageMillis, resolve),
+        response -> {
+          long delayMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - sendNanos);
+          long maxDelayMillis = marginMillis + MAX_AGE_ERROR_MILLIS;
+          convertStatus(
+              call,
+              key,
+              response,
+              status -> {
+                if (status.coverage().isComplete() || delayMillis <= maxDelayMillis) {
+                  call.complete(status);
+                } else {
+                  sendDatedQuery(call, key, creationTime, resolve, marginMillis + maxDelayMillis);
+                }
+              });
+        });
+  }
+
+  /**
+   * Adds the coverage, which takes a second request only for a negative answer that has a limit.
+   */
+  private void convertStatus(
+      Call<?> call, String key, Message response, Consumer<KeyStatus> callback) {
+    var status = (CoordinatorMessage.KeyStatus) response;
+    Consumer<KeyCoverage> onCoverage =
+        coverage ->
+            callback.accept(
+                new KeyStatus(
+                    key,
+                    status.state(),
+                    session.toHandle(status.winner()),
+                    getShard(key),
+                    status.logIndex(),
+                    Duration.ofMillis(status.retentionMillis()),
+                    coverage));
+    if (status.state() == KeyState.COMMITTED || status.retentionMillis() == Long.MAX_VALUE) {
+      onCoverage.accept(KeyCoverage.COMPLETE);
+    } else {
+      call.runWithMetadata(() -> requestCoverage(call, key, status.retentionMillis(), onCoverage));
+    }
+  }
+
+  private void requestCoverage(
+      Call<?> call, String key, long retentionMillis, Consumer<KeyCoverage> callback) {
+    if (!isUpgraded()) {
+      callback.accept(KeyCoverage.fromAge(clock, retentionMillis, List.of()));
+      return;
+    }
+    sendRequest(
+        call,
+        key,
+        requestId -> new GetKeyCoverage(requestId, getShard(key)),
+        response -> {
+          var report = (KeyCoverageReport) response;
+          callback.accept(
+              KeyCoverage.fromAge(clock, report.horizonAgeMillis(), report.lostIntervals()));
+        });
+  }
+
+  private void sendRequest(
+      Call<?> call, String key, LongFunction<Message> createRequest, Consumer<Message> onResponse) {
+    long requestId = session.createRequestId();
+    call.sendRequest(
+        requestId,
+        GroupIds.getShardGroupId(getShard(key)),
+        NodeIdentity.NO_NODE,
+        createRequest.apply(requestId),
+        onResponse);
+  }
+
+  private int getShard(String key) {
+    return Shards.getKeyShard(key, session.getDescription().shardCount());
+  }
+
+  private boolean isUpgraded() {
+    return session.cluster.getMetadata().getClusterVersion() >= Versions.V2;
+  }
+
+  private static FinalOutcome toOutcome(KeyHandle handle, KeyStatus status) {
+    return status.state() == KeyState.CLOSED
+        ? status.coverage().createClosedOutcome(handle)
+        : new Committed(Objects.requireNonNull(status.winner()), false, 0, List.of());
+  }
+}

@@ -1,0 +1,44 @@
+package io.verdict.client.internal.producer;
+
+import io.verdict.client.Outcome;
+import io.verdict.client.Unknown;
+import io.verdict.protocol.LatencyHistogram;
+import io.verdict.protocol.message.HealthMessage.CallReport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a producer's commit calls, which no node can time as a whole. It is thread-safe. */
+public final class CallStatistics {
+  private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  private long nextReportNanos;
+  private LatencyHistogram latency = new LatencyHistogram();
+  private long unknownCount;
+
+  synchronized void recordCall(long durationNanos, Outcome outcome) {
+    latency.recordDuration(durationNanos);
+    unknownCount += outcome instanceof Unknown ? 1 : 0;
+  }
+
+  /** A refusal takes no time, and would hide the latency of the admitted calls. */
+  public synchronized void recordRefusal() {
+    unknownCount++;
+  }
+
+  /** Returns the calls since the previous report, or null if there are none or none is due. */
+  public synchronized @Nullable CallReport takeReport(long nowNanos) {
+    if (nowNanos < nextReportNanos || (unknownCount == 0 && latency.getCount() == 0)) {
+      return null;
+    }
+    CallReport report =
+        new CallReport(
+            LatencyHistogram.sumBucketCounts(List.of(latency)),
+            latency.getTotalNanos(),
+            unknownCount);
+    latency = new LatencyHistogram();
+    unknownCount = 0;
+    nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+    return report;
+  }
+}

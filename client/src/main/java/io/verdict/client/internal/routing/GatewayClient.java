@@ -1,0 +1,365 @@
+package io.verdict.client.internal.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.client.BrokerExclusion;
+import io.verdict.client.internal.ClientConfig;
+import io.verdict.client.internal.producer.CallStatistics;
+import io.verdict.protocol.cluster.MetadataFollower;
+import io.verdict.protocol.cluster.RequestTable;
+import io.verdict.protocol.cluster.RetryScheduler;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Description;
+import io.verdict.protocol.message.ControllerMessage.MetadataUpdate;
+import io.verdict.protocol.message.GatewayMessage.Forward;
+import io.verdict.protocol.message.GatewayMessage.ForwardToLeaders;
+import io.verdict.protocol.message.GatewayMessage.GatewayStatus;
+import io.verdict.protocol.message.GatewayMessage.QuorumLease;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
+import io.verdict.protocol.message.GatewayMessage.RoutesChanged;
+import io.verdict.protocol.message.HealthMessage.CallReport;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.message.MessageCodec;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterDescription;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Address;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.ClientTiming;
+import java.util.Arrays;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's view of the cluster and its path to all leaders, both through a gateway. Confined to
+ * the event loop.
+ */
+public final class GatewayClient implements GatewayPool.Owner {
+  /** Resends per second after errors. Thousands of producers may be resending to one node. */
+  private static final int RESEND_RATE = 100;
+
+  /** Timeouts allow for a link of 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
+  private static final int SLOW_UPLINK_FACTOR = 32;
+  private static final long NEVER_CONFIRMED = Long.MIN_VALUE / 2;
+
+  /** Receives the events of the cluster. */
+  public interface Listener {
+    /** Called after the description or the metadata changed, with the affected partitions. */
+    void onMetadataChange(int[] changedGroupIds);
+
+    default void onQuorumLease() {}
+
+    /** Called after the requests to leaders with a new route have been resent. */
+    default void onRouteChange() {}
+
+    default void onResponse(Message message) {}
+  }
+
+  /** Resends all of the producer's requests. */
+  public final RetryScheduler retries;
+
+  public final long maxLeaderConnections;
+
+  /** Opens all of the producer's connections. */
+  final RunWitness runWitness;
+
+  private final EventLoop loop;
+  private final BrokerExclusion brokerExclusion;
+  private final MetadataFollower follower = new MetadataFollower();
+  private final GatewayPool pool;
+  private final EventLoop.Timer timer;
+  private Listener listener;
+  private @Nullable ClusterDescription description;
+
+  /** By shard, a monotonic time after which it had a quorum. It ages while this process pauses. */
+  private long[] confirmationNanos = {};
+
+  private long controllerRouteNanos = NEVER_CONFIRMED;
+
+  private boolean[] diskFullFlags = {};
+  private long unacknowledgedBytes;
+  private long lastProbeNanos;
+  private long nextLeaderProbeNanos;
+
+  public GatewayClient(EventLoop loop, ClientConfig config, Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+    brokerExclusion = config.getBrokerExclusion();
+    maxLeaderConnections = config.getLong("max.leader.connections");
+    retries =
+        new RetryScheduler(loop, follower.getImage()::getTiming, config.createBackoff(RESEND_RATE));
+    retries.setTransferTime(this::getTransferNanos);
+    runWitness = new RunWitness(loop, follower::getImage);
+    pool = new GatewayPool(runWitness, config.getBootstrapAddresses(), this);
+    timer = loop.scheduleRepeating(getTiming().getGatewayCheckNanos(), this::checkGateways);
+    pool.checkGateways();
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public @Nullable ClusterDescription getDescription() {
+    return description;
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return follower.getImage();
+  }
+
+  @Override
+  public boolean isBrokerExcluded(BrokerMetadata broker) {
+    return brokerExclusion.isExcluded(broker);
+  }
+
+  public ClientTiming getTiming() {
+    return new ClientTiming(getMetadata().getTiming());
+  }
+
+  /** As {@link io.verdict.protocol.cluster.ClusterView#hasQuorum}, for a shard or a partition. */
+  public boolean hasQuorum(int groupId) {
+    return GroupIds.isPartition(groupId)
+        ? follower.hasPartitionQuorum(groupId)
+        : loop.getMonotonicNanos() < getQuorumExpiryNanos(groupId);
+  }
+
+  /** Returns the monotonic time until which {@link #hasQuorum} holds for a shard. */
+  public long getQuorumExpiryNanos(int shardGroupId) {
+    return confirmationNanos[GroupIds.getShard(shardGroupId)] + getTiming().getLeaseLifetimeNanos();
+  }
+
+  /** Returns when the route to the leader of any controller's log last changed. */
+  public long getControllerRouteNanos() {
+    return controllerRouteNanos;
+  }
+
+  /** Returns whether {@code shard} is known to have had a quorum after {@code timeNanos}. */
+  public boolean hadQuorumAfter(int shard, long timeNanos) {
+    return confirmationNanos[shard] > timeNanos;
+  }
+
+  /** Returns the age of the oldest evidence of any shard. */
+  public long getLeaseAgeNanos() {
+    long oldestNanos = Arrays.stream(confirmationNanos).min().orElse(NEVER_CONFIRMED);
+    return loop.getMonotonicNanos() - oldestNanos;
+  }
+
+  /** Records that a shard had a quorum after the monotonic time {@code timeNanos}. */
+  public void recordQuorum(int shard, long timeNanos) {
+    confirmationNanos[shard] = Math.max(confirmationNanos[shard], timeNanos);
+  }
+
+  /** Returns whether a shard's leader has announced that no majority has free disk space. */
+  public boolean isDiskFull(int shardGroupId) {
+    return diskFullFlags[GroupIds.getShard(shardGroupId)];
+  }
+
+  /** Returns the gateway's number of event loops, which is usually that of every broker. */
+  public int getLoopCount() {
+    Connection gateway = pool.getActiveConnection();
+    return gateway == null ? 1 : gateway.getPeer().loopCount();
+  }
+
+  /** Returns the address and cause of the latest connection failure, for error messages. */
+  public @Nullable String getLastConnectionError() {
+    return pool.getLastError();
+  }
+
+  /** Returns the latest node that ran an earlier release than this client needs. */
+  public @Nullable Address getOutdatedNodeAddress() {
+    return pool.getOutdatedNodeAddress();
+  }
+
+  /** Requires {@link #canSend}. */
+  public ReturnAddress getReturnAddress() {
+    return pool.getReturnAddress();
+  }
+
+  public boolean canSend() {
+    Connection gateway = pool.getActiveConnection();
+    return gateway != null && gateway.isWritable() && isClusterUpgraded();
+  }
+
+  /** Returns false if {@code message} was certainly not sent. */
+  public boolean sendToLeader(int groupId, Message message) {
+    if (!canSend()) {
+      return false;
+    }
+    sendToGateway(new Forward(groupId, MessageCodec.INSTANCE.encode(message)));
+    return true;
+  }
+
+  /** As {@link #sendToLeader}, and tests the path to the leader after a timeout. */
+  public boolean sendRequest(int groupId, Message message, RetryScheduler.Cause cause) {
+    if (cause == RetryScheduler.Cause.TIMEOUT) {
+      probeLeaders(groupId);
+    }
+    return sendToLeader(groupId, message);
+  }
+
+  /**
+   * Sends a ping once to each event loop that leads any of the groups, also behind a backlog of
+   * writes. Its interval and the gateway's timeout bound what it adds to that backlog. The standby
+   * gets a copy meanwhile, since the backlog can outlast the leaders' silence timeout.
+   */
+  public void sendToLeaders(int[] groupIds, Message message) {
+    if (pool.getActiveConnection() != null && isClusterUpgraded()) {
+      Message ping = new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message));
+      sendToGateway(ping);
+      Connection bypass = pool.getBypassConnection();
+      if (bypass != null) {
+        bypass.send(ping);
+      }
+    }
+  }
+
+  /** Reports the calls that {@code statistics} has counted, or keeps them if it cannot send. */
+  public void reportCalls(CallStatistics statistics) {
+    CallReport report = canSend() ? statistics.takeReport(loop.getMonotonicNanos()) : null;
+    if (report != null) {
+      sendToGateway(report);
+    }
+  }
+
+  /** Returns a table of requests to the leaders of their groups. */
+  public <K, V> RequestTable<K, V> createRequestTable() {
+    return new RequestTable<>(
+        retries, (request, cause) -> sendRequest(request.getGroupId(), request.message, cause));
+  }
+
+  /** Moves to the standby gateway if only that one reaches the leader of one of the groups. */
+  public void probeLeaders(int... groupIds) {
+    if (loop.getActiveNanos() >= nextLeaderProbeNanos && canSend()) {
+      nextLeaderProbeNanos = loop.getActiveNanos() + getTiming().getGatewayProbeIntervalNanos();
+      for (int groupId : groupIds) {
+        pool.comparePaths(groupId, getBacklogNanos());
+      }
+    }
+  }
+
+  public void addUnacknowledgedBytes(long byteCount) {
+    unacknowledgedBytes += byteCount;
+  }
+
+  /** Closes the connections and stops all resending, without calling the listener. */
+  public void close() {
+    timer.cancel();
+    retries.clearRequests();
+    pool.close();
+  }
+
+  @Override
+  public void receiveMessage(Message message, boolean isFromActiveGateway) {
+    if (message instanceof GatewayStatus status) {
+      applyStatus(status);
+    } else if (message instanceof RoutesChanged routes) {
+      if (isFromActiveGateway) {
+        IntHashSet groupIds = new IntHashSet();
+        Arrays.stream(routes.groupIds()).forEach(groupIds::add);
+        if (!Arrays.stream(routes.groupIds()).allMatch(GroupIds::isPartition)) {
+          controllerRouteNanos = loop.getMonotonicNanos();
+        }
+        retries.resendRequests(
+            request -> groupIds.contains(request.getGroupId()), RetryScheduler.Cause.ROUTE_CHANGE);
+        listener.onRouteChange();
+      }
+    } else if (message instanceof MetadataUpdate update) {
+      MetadataFollower.Change change = follower.applyUpdate(update);
+      if (change != null) {
+        listener.onMetadataChange(change.update().changedGroupIds());
+      }
+    } else if (message instanceof Description response) {
+      setDescription(response.description());
+    } else {
+      listener.onResponse(message);
+    }
+  }
+
+  @Override
+  public long startSubscription(boolean hasOtherSource) {
+    return follower.startSubscription(hasOtherSource);
+  }
+
+  @Override
+  public void onGatewayChange() {
+    controllerRouteNanos = loop.getMonotonicNanos();
+    retries.resendRequests(request -> true, RetryScheduler.Cause.RESET);
+    listener.onRouteChange();
+  }
+
+  public boolean isClusterUpgraded() {
+    return getMetadata().getClusterVersion() >= Versions.V2;
+  }
+
+  private void sendToGateway(Message message) {
+    requireNonNull(pool.getActiveConnection()).send(message);
+  }
+
+  /** A gateway may have seemed slow because the uplink is, and each resend would add to that. */
+  private long getTransferNanos() {
+    long transferNanos = unacknowledgedBytes * TRANSFER_NANOS_PER_BYTE;
+    return pool.isInCooldown()
+        ? transferNanos
+            + Math.min(SLOW_UPLINK_FACTOR * transferNanos, getTiming().getConnectionTimeoutNanos())
+        : transferNanos;
+  }
+
+  /** Under overload probes wait in queues too, and a change of gateway would resend everything. */
+  long getBacklogNanos() {
+    return getTransferNanos()
+        + Math.max(0, retries.getLongestResponseNanos() - getTiming().getMaxUnqueuedCommitNanos());
+  }
+
+  private void setDescription(ClusterDescription received) {
+    if (description == null) {
+      confirmationNanos = new long[received.shardCount()];
+      Arrays.fill(confirmationNanos, NEVER_CONFIRMED);
+      diskFullFlags = new boolean[received.shardCount()];
+    }
+    description = received;
+    listener.onMetadataChange(new int[0]);
+  }
+
+  /** The network may have held the status for any time, so it is dated by the probe before it. */
+  private void applyStatus(GatewayStatus status) {
+    for (QuorumLease lease : status.shards()) {
+      long ageNanos = MILLISECONDS.toNanos(lease.quorumAgeMillis());
+      recordQuorum(lease.shard(), status.requestNanos() - ageNanos);
+      if (ageNanos < getTiming().getLeaseLifetimeNanos()) {
+        diskFullFlags[lease.shard()] = lease.diskFull();
+      }
+    }
+    listener.onQuorumLease();
+  }
+
+  private void checkGateways() {
+    if (retries.hasRequests()
+        && retries.getLongestResponseNanos() > getTiming().getMaxUnqueuedCommitNanos()) {
+      pool.postponeRotation();
+    }
+    pool.checkGateways();
+    Connection gateway = pool.getActiveConnection();
+    if (gateway != null && isProbeDue(gateway)) {
+      lastProbeNanos = loop.getActiveNanos();
+      pool.comparePaths(PathComparisons.GATEWAY, getBacklogNanos());
+    }
+  }
+
+  private boolean isProbeDue(Connection gateway) {
+    ClientTiming timing = getTiming();
+    long nowNanos = loop.getActiveNanos();
+    boolean needsLease = getLeaseAgeNanos() > timing.getLeaseRenewalNanos();
+    long intervalNanos =
+        needsLease ? timing.base().getRoundTripNanos() : timing.getGatewayProbeIntervalNanos();
+    return nowNanos - lastProbeNanos >= intervalNanos
+        || (retries.hasRequests()
+            && nowNanos - gateway.getLastReceiveNanos() >= timing.getGatewayCheckNanos());
+  }
+}

@@ -1,0 +1,200 @@
+package io.verdict.client.internal.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.ControllerMessage.Ping;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.ConnectionHandler;
+import io.verdict.protocol.net.ConnectionHandler.CloseReason;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Direct connections to partition leaders, which save a busy producer's writes one hop, and the
+ * gateway its packets. They are optional: a write without one goes through the gateway at once.
+ * Confined to the event loop.
+ */
+public final class LeaderConnections {
+  /** A short-lived producer would spend more on handshakes than it saves. */
+  private static final int MIN_WRITE_COUNT = 32;
+
+  private final EventLoop loop;
+  private final GatewayClient view;
+  private final long maxConnectionCount;
+  private final Consumer<Connection> onConnectionLost;
+
+  /** By node id and loop index. */
+  private final Long2ObjectHashMap<Link> links = new Long2ObjectHashMap<>();
+
+  private final Int2IntHashMap loopCountsByNodeId = new Int2IntHashMap(0);
+  private long writeCount;
+
+  public LeaderConnections(
+      EventLoop loop,
+      GatewayClient view,
+      long maxConnectionCount,
+      Consumer<Connection> onConnectionLost) {
+    this.loop = loop;
+    this.view = view;
+    this.maxConnectionCount = maxConnectionCount;
+    this.onConnectionLost = onConnectionLost;
+  }
+
+  /** Returns a working connection to a partition's leader, or null after starting to open one. */
+  public @Nullable Connection findConnection(int groupId, long nowNanos) {
+    ClusterMetadata metadata = view.getMetadata();
+    PartitionMetadata partition = metadata.getPartition(groupId);
+    if (++writeCount <= MIN_WRITE_COUNT
+        || partition == null
+        || (long) metadata.getBrokers().size() * view.getLoopCount() > maxConnectionCount) {
+      return null;
+    }
+    long key = getLinkKey(partition);
+    Link link = links.get(key);
+    if (link != null && link.isUsable) {
+      link.lastUseNanos = nowNanos;
+      return link.connection;
+    }
+    if (link != null && loop.getActiveNanos() < link.expiryNanos) {
+      return null;
+    }
+    if (link != null) {
+      link.connection.close();
+    }
+    BrokerMetadata broker = metadata.getBroker(partition.leaderId());
+    if (broker != null && broker.alive() && !view.isBrokerExcluded(broker)) {
+      links.put(key, new Link(broker, getLoopIndex(partition)));
+    }
+    return null;
+  }
+
+  /** Returns false unless a working connection to the partition's leader took {@code message}. */
+  public boolean sendIfConnected(int groupId, Message message) {
+    Link link = findUsableLink(groupId);
+    if (link == null || !link.connection.isWritable()) {
+      return false;
+    }
+    link.connection.send(message);
+    return true;
+  }
+
+  /** Returns whether the loop of a partition's leader was sent a write after {@code timeNanos}. */
+  public boolean wasUsedAfter(int groupId, long timeNanos) {
+    Link link = findUsableLink(groupId);
+    return link != null && link.lastUseNanos > timeNanos;
+  }
+
+  /** Returns whether the loop of a partition's leader has answered after {@code timeNanos}. */
+  public boolean hasAnsweredAfter(int groupId, long timeNanos) {
+    Link link = findUsableLink(groupId);
+    return link != null && link.lastAnswerNanos > timeNanos;
+  }
+
+  /** Pings a partition's leader after a timeout. A connection that stays silent is suspended. */
+  public void testConnection(int groupId) {
+    Link link = findUsableLink(groupId);
+    if (link != null && link.pingTimer == null) {
+      link.connection.send(new Ping());
+      long timeoutNanos =
+          view.getTiming().base().getDurableResponseNanos() + view.getBacklogNanos();
+      link.pingTimer = loop.schedule(timeoutNanos, link::failLink);
+    }
+  }
+
+  public void close() {
+    links.values().forEach(link -> link.connection.close());
+    links.clear();
+  }
+
+  private @Nullable Link findUsableLink(int groupId) {
+    PartitionMetadata partition = view.getMetadata().getPartition(groupId);
+    Link link = partition == null ? null : links.get(getLinkKey(partition));
+    return link != null && link.isUsable ? link : null;
+  }
+
+  private long getLinkKey(PartitionMetadata partition) {
+    return (long) partition.leaderId() << Integer.SIZE | getLoopIndex(partition);
+  }
+
+  private int getLoopIndex(PartitionMetadata partition) {
+    return GroupIds.getLoopIndex(
+        partition.groupId(), Math.max(1, loopCountsByNodeId.get(partition.leaderId())));
+  }
+
+  private final class Link implements ConnectionHandler {
+    final Connection connection;
+    boolean isUsable;
+    EventLoop.@Nullable Timer pingTimer;
+    long lastUseNanos = Long.MIN_VALUE;
+    long lastAnswerNanos = Long.MIN_VALUE;
+
+    /** The active time from which a new connection replaces this one. */
+    long expiryNanos;
+
+    private final int nodeId;
+
+    Link(BrokerMetadata broker, int loopIndex) {
+      nodeId = broker.nodeId();
+      connection = view.runWitness.connect(broker.address(), loopIndex, this);
+      suspendLink();
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+      NodeIdentity identity = opened.getPeer().node();
+      if (identity != null
+          && identity.nodeId() == nodeId
+          && identity.clusterId().equals(requireNonNull(view.getDescription()).clusterId())) {
+        loopCountsByNodeId.put(nodeId, opened.getPeer().loopCount());
+        resumeLink();
+      } else {
+        opened.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      resumeLink();
+      lastAnswerNanos = loop.getMonotonicNanos();
+      view.receiveMessage(message, false);
+    }
+
+    @Override
+    public void onClose(Connection closed, CloseReason reason, String detail) {
+      failLink();
+    }
+
+    void failLink() {
+      cancelPing();
+      suspendLink();
+      onConnectionLost.accept(connection);
+    }
+
+    private void cancelPing() {
+      if (pingTimer != null) {
+        pingTimer.cancel();
+        pingTimer = null;
+      }
+    }
+
+    private void suspendLink() {
+      isUsable = false;
+      expiryNanos = loop.getActiveNanos() + view.getTiming().getConnectionTimeoutNanos();
+    }
+
+    private void resumeLink() {
+      cancelPing();
+      isUsable = true;
+      expiryNanos = Long.MAX_VALUE;
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.verdict.server.controller;
+
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.metadata.Impairment.Cause;
+import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.server.controller.PeerMeasurements.Symptom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One broker's current impairment, and what its earlier ones imply. After a demotion the broker
+ * serves as a follower for a backoff, which is short after one brief pause and doubles with each
+ * relapse.
+ */
+final class BrokerHealthHistory {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** The level at which the backoff equals the delay after a restart. */
+  private static final int FULL_BACKOFF_LEVEL = 3;
+
+  private static final int MAX_BACKOFF_LEVEL = 6;
+
+  private final ReplicationTiming timing;
+  private final long preferredLeaderDelayNanos;
+
+  private @Nullable Symptom symptom;
+  private boolean demoted;
+  private boolean isRepeatedImpairment;
+  private boolean followsPeerDemotion;
+
+  private @Nullable Cause demotionCause;
+  private long onsetNanos = NEVER;
+  private long demotionNanos = NEVER;
+  private long holdDownEndNanos = NEVER;
+  private long demotionEndNanos = NEVER;
+
+  /** When {@link #symptom}'s cause was last observed. */
+  private long causeSeenNanos = NEVER;
+
+  /** When any symptom was last observed. */
+  private long symptomSeenNanos = NEVER;
+
+  private int backoffLevel;
+  private long backoffEndNanos = NEVER;
+  private long silenceStartNanos = NEVER;
+  private long pauseNanos;
+  private long pauseEndNanos = NEVER;
+
+  BrokerHealthHistory(ReplicationTiming timing, long preferredLeaderDelayNanos) {
+    this.timing = timing;
+    this.preferredLeaderDelayNanos = preferredLeaderDelayNanos;
+  }
+
+  boolean isImpaired() {
+    return symptom != null;
+  }
+
+  boolean isDemoted() {
+    return demoted;
+  }
+
+  /**
+   * Returns whether this broker's demotion keeps {@code peer} from being demoted on suspicion:
+   * while it lasts, and afterwards if the symptom followed the leaderships or has moved twice.
+   */
+  boolean holdsDown(BrokerHealthHistory peer, Cause peerCause, boolean isPeerIdle, long nowNanos) {
+    if (peerCause == Cause.DISK && demotionCause != Cause.DISK) {
+      return false; // Every replica writes the same bytes, so leaderships do not overload a disk.
+    }
+    // Only under load can a backlog take seconds to become a symptom.
+    long maxOnsetDelayNanos =
+        2 * (isPeerIdle ? timing.getReportIntervalNanos() : timing.getStabilizationNanos());
+    boolean followedLeaderships = peer.onsetNanos - demotionNanos < maxOnsetDelayNanos;
+    return demoted
+        || (nowNanos < holdDownEndNanos
+            && (followedLeaderships || (followsPeerDemotion && !isPeerIdle)));
+  }
+
+  boolean wasJustDemoted(long nowNanos) {
+    return nowNanos - demotionNanos < 2 * timing.getStabilizationNanos();
+  }
+
+  /** Returns whether a demotion lasts, or has ended within the hold-down period. */
+  boolean wasRecentlyDemoted(long nowNanos) {
+    return demoted || nowNanos - demotionEndNanos < 2 * preferredLeaderDelayNanos;
+  }
+
+  boolean hasRecentSymptom(long nowNanos) {
+    return nowNanos - symptomSeenNanos < timing.getReportIntervalNanos();
+  }
+
+  /** Returns whether the other brokers have had time to report a change that affects them all. */
+  boolean isConfirmed(long nowNanos) {
+    return nowNanos - onsetNanos >= 2 * timing.getProbeIntervalNanos();
+  }
+
+  boolean isBackoffOver(long nowNanos) {
+    return !demoted && nowNanos >= backoffEndNanos;
+  }
+
+  @Nullable Impairment getImpairment(int nodeId) {
+    return symptom == null
+        ? null
+        : new Impairment(nodeId, symptom.cause(), demoted, symptom.detail());
+  }
+
+  /** The time for which a broker was down does not count towards its recovery. */
+  void recordReturn(long nowNanos) {
+    symptomSeenNanos = nowNanos;
+  }
+
+  /** Takes the current observation, and returns whether the impairment has changed. */
+  boolean updateSymptom(@Nullable Symptom observed, long nowNanos) {
+    if (observed == null) {
+      // Clients return to a broker when its demotion ends, so that must outlast a flap.
+      long recoveryNanos =
+          demoted && isRepeatedImpairment
+              ? timing.getPauseMemoryNanos()
+              : timing.getStabilizationNanos();
+      boolean recovered = symptom != null && nowNanos - symptomSeenNanos > recoveryNanos;
+      if (recovered) {
+        endImpairment();
+      }
+      return recovered;
+    }
+    symptomSeenNanos = nowNanos;
+    if (symptom == null) {
+      onsetNanos = nowNanos;
+    } else if (symptom.cause() == observed.cause()) {
+      causeSeenNanos = nowNanos;
+      return false;
+    } else if (nowNanos - causeSeenNanos < timing.getBrokerTimeoutNanos()) {
+      return false;
+    }
+    symptom = observed;
+    causeSeenNanos = nowNanos;
+    return true;
+  }
+
+  void startDemotion(Symptom observed, boolean followsPeerDemotion, long nowNanos) {
+    symptom = observed;
+    demoted = true;
+    demotionNanos = nowNanos;
+    this.followsPeerDemotion = followsPeerDemotion;
+    demotionCause = observed.cause();
+    isRepeatedImpairment = nowNanos - backoffEndNanos < 2 * preferredLeaderDelayNanos;
+    backoffLevel = isRepeatedImpairment ? Math.min(backoffLevel + 1, MAX_BACKOFF_LEVEL) : 0;
+  }
+
+  private void endImpairment() {
+    if (demoted) {
+      demotionEndNanos = symptomSeenNanos;
+      if (demotionCause == Cause.SLOW || followsPeerDemotion) {
+        holdDownEndNanos = demotionEndNanos + 2 * preferredLeaderDelayNanos;
+      }
+      if (symptomSeenNanos - onsetNanos > timing.getBrokerTimeoutNanos()) {
+        backoffLevel = Math.max(backoffLevel, FULL_BACKOFF_LEVEL);
+      }
+      backoffEndNanos =
+          symptomSeenNanos + (preferredLeaderDelayNanos >> FULL_BACKOFF_LEVEL << backoffLevel);
+    }
+    symptom = null;
+    demoted = false;
+  }
+
+  /** Returns for how long the witnesses have reported silence without interruption. */
+  long getSilenceNanos(long nowNanos) {
+    return silenceStartNanos == NEVER ? 0 : nowNanos - silenceStartNanos;
+  }
+
+  void updateSilence(boolean isSilent, long nowNanos) {
+    if (isSilent) {
+      silenceStartNanos = silenceStartNanos == NEVER ? nowNanos : silenceStartNanos;
+      return;
+    }
+    // A longer silence was an outage, which says nothing about the pauses of healthy brokers.
+    if (nowNanos - silenceStartNanos < timing.getBrokerTimeoutNanos()) {
+      pauseNanos = Math.max(getRecentPauseNanos(nowNanos), nowNanos - silenceStartNanos);
+      pauseEndNanos = nowNanos;
+    }
+    silenceStartNanos = NEVER;
+  }
+
+  /** Returns the longest of the broker's recent silences that ended by themselves. */
+  long getRecentPauseNanos(long nowNanos) {
+    return nowNanos - pauseEndNanos < timing.getPauseMemoryNanos() ? pauseNanos : 0;
+  }
+}

@@ -1,0 +1,108 @@
+package io.verdict.server.coordinator.decision;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.message.CoordinatorMessage.RelayedCommit;
+import io.verdict.protocol.message.CoordinatorMessage.RelayedStatus;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.metadata.BrokerMetadata;
+import io.verdict.protocol.net.Clock;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PacedSender;
+import io.verdict.server.runtime.ShardPacketBudget;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sends outcomes and the answers to relayed commits to the brokers, in shared packets. */
+public final class BrokerLinks {
+  /** A connection that has been silent for longer may have failed without being closed. */
+  private static final long MAX_RELAY_SILENCE_NANOS = 100_000_000;
+
+  private final ClusterView cluster;
+  private final Clock clock;
+  private final PacedSender sender;
+  private final RelayedConnection.ResponseSender responseSender = this::sendStatus;
+
+  /** By node id and loop index, the connections on which brokers send votes and commits. */
+  private final Int2ObjectHashMap<@Nullable Connection[]> relaysByNodeId =
+      new Int2ObjectHashMap<>();
+
+  public BrokerLinks(LoopContext context) {
+    cluster = context.cluster();
+    clock = context.loop();
+    ShardPacketBudget budget = new ShardPacketBudget(cluster);
+    sender =
+        new PacedSender(
+            context.loop(), connectionCount -> connectionCount * budget.getPacketIntervalNanos());
+  }
+
+  /**
+   * Messages to a broker are dropped until the first handshake with it, so a loop connects while
+   * its shards still follow.
+   */
+  public void openConnections() {
+    for (BrokerMetadata broker : cluster.getMetadata().getBrokers()) {
+      if (broker.alive()) {
+        cluster.getConnection(broker.nodeId(), GroupIds.FIRST_PARTITION);
+      }
+    }
+  }
+
+  /** A push may be dropped, because a partition inquires about whatever stays open. */
+  void pushOutcome(PushOutcome push) {
+    sendToLoop(cluster.getLeaderId(push.groupId()), push.groupId(), push);
+  }
+
+  /** Sends or drops {@code message}. {@code groupId} is a partition, or else a loop index. */
+  void sendToLoop(int nodeId, int groupId, Message message) {
+    Connection connection = findRelay(nodeId, groupId);
+    if (connection == null) {
+      connection = cluster.getConnection(nodeId, groupId);
+    }
+    if (connection != null && connection.isWritable()) {
+      sender.sendMessage(connection, message);
+    }
+  }
+
+  /** Returns the path to the client whose {@code request} arrived on {@code relay}. */
+  public Connection openClientConnection(Connection relay, RelayedCommit request) {
+    recordRelay(relay);
+    return new RelayedConnection(
+        relay, request.clientPrincipal(), request.requesterId(), responseSender);
+  }
+
+  /**
+   * Messages on a connection that the broker uses too need no TCP acknowledgements of their own.
+   */
+  void recordRelay(Connection relay) {
+    Peer peer = relay.getPeer();
+    int nodeId = requireNonNull(peer.node()).nodeId();
+    @Nullable Connection[] relays = relaysByNodeId.get(nodeId);
+    if (relays == null || relays.length != peer.loopCount()) {
+      relays = new Connection[peer.loopCount()];
+      relaysByNodeId.put(nodeId, relays);
+    }
+    relays[peer.loopIndex()] = relay;
+  }
+
+  private void sendStatus(Connection relay, long requesterId, Message message) {
+    sender.sendMessage(relay, new RelayedStatus(requesterId, (TransactionStatus) message));
+  }
+
+  private @Nullable Connection findRelay(int nodeId, int groupId) {
+    @Nullable Connection[] relays = relaysByNodeId.get(nodeId);
+    Connection relay =
+        relays == null ? null : relays[GroupIds.getLoopIndex(groupId, relays.length)];
+    boolean isUsable =
+        relay != null
+            && relay.isOpen()
+            && clock.getActiveNanos() - relay.getLastReceiveNanos() < MAX_RELAY_SILENCE_NANOS;
+    return isUsable ? relay : null;
+  }
+}

@@ -1,0 +1,96 @@
+package io.verdict.server.coordinator.decision;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.CoordinatorMessage.PushOutcome;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.Decision;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.ShardStore;
+import io.verdict.server.runtime.LoopMetrics;
+import java.util.Set;
+
+/** Sends the answers of a shard's leader to requesters, and its decisions to participants. */
+public final class DecisionResponder {
+  /** Beyond this backlog of the store, a status omits the log index instead of adding to it. */
+  private static final int MAX_PENDING_INDEX_QUERIES = 200_000;
+
+  private final ShardState state;
+  private final ShardStore store;
+  private final BrokerLinks brokers;
+  private final DeferralMarker deferralMarker;
+  private final LoopMetrics metrics;
+
+  public DecisionResponder(
+      ShardState state,
+      ShardStore store,
+      BrokerLinks brokers,
+      DeferralMarker deferralMarker,
+      LoopMetrics metrics) {
+    this.state = state;
+    this.store = store;
+    this.brokers = brokers;
+    this.deferralMarker = deferralMarker;
+    this.metrics = metrics;
+  }
+
+  /** Answers on any replica. Only a client's query waits for the decision's log index. */
+  public static void sendAppliedDecision(
+      TransactionRequest request, Decision decision, ShardStore store, long logTimeMillis) {
+    Requester requester = request.requester();
+    TransactionId id = request.id();
+    if (request instanceof TransactionRequest.Query
+        && requester instanceof Requester.Client
+        && decision.logIndex() == Decision.UNKNOWN_INDEX
+        && store.getPendingQueryCount() < MAX_PENDING_INDEX_QUERIES) {
+      store.runQuery(
+          schema -> schema.getLogIndex(id),
+          logIndex -> requester.sendDecision(id, decision.withLogIndex(logIndex), logTimeMillis));
+    } else {
+      requester.sendDecision(id, decision, logTimeMillis);
+    }
+  }
+
+  /** Answers the request that caused {@code decision}. */
+  void answerFirstRequest(TransactionRequest request, Decision decision) {
+    if (!deferralMarker.sendStableCommit(request, decision)) {
+      request.requester().sendDecision(request.id(), decision, state.getLogTimeMillis());
+    }
+  }
+
+  /** Also pushes, since the leader that decided may have failed before it did. */
+  void answerLaterRequest(TransactionRequest request, Decision decision) {
+    if (request.requester() instanceof Requester.Client
+        && state.isOutcomeLost(request.id(), decision)) {
+      sendUndecided(request, ErrorCode.UNKNOWN_PRODUCER);
+    } else if (!deferralMarker.sendStableCommit(request, decision)) {
+      sendAppliedDecision(request, decision, store, state.getLogTimeMillis());
+    }
+    pushOutcome(request.id(), decision, request.participantGroupIds());
+  }
+
+  void sendDecision(Set<? extends Requester> requesters, TransactionId id, Decision decision) {
+    for (Requester requester : requesters) {
+      requester.sendDecision(id, decision, state.getLogTimeMillis());
+    }
+  }
+
+  void sendUndecided(TransactionRequest request, ErrorCode error) {
+    if (error != ErrorCode.NONE) {
+      metrics.decisionRefusals().incrementCount(error);
+    }
+    // A relay reports wire version 1 for every client, but a key's age implies version 2.
+    boolean mayBeVersion1 =
+        request.requester().connection().getPeer().wireVersion() < Versions.V2
+            && !(request instanceof TransactionRequest.Commit commit && commit.keyAge() != null);
+    ErrorCode reported =
+        error == ErrorCode.OUTCOME_LOST && mayBeVersion1 ? ErrorCode.UNKNOWN_PRODUCER : error;
+    request.requester().sendUndecided(request.id(), reported, state.getLogTimeMillis());
+  }
+
+  void pushOutcome(TransactionId id, Decision decision, int[] participantGroupIds) {
+    for (int groupId : participantGroupIds) {
+      brokers.pushOutcome(new PushOutcome(groupId, id, decision.isCommitted()));
+    }
+  }
+}

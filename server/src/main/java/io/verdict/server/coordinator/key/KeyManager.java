@@ -1,0 +1,280 @@
+package io.verdict.server.coordinator.key;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.ThrottledLog;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.CoordinatorMessage.GetKeyCoverage;
+import io.verdict.protocol.message.CoordinatorMessage.KeyCoverageReport;
+import io.verdict.protocol.message.CoordinatorMessage.KeyStatus;
+import io.verdict.protocol.message.CoordinatorMessage.ResolveKey;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.transaction.KeyAge;
+import io.verdict.protocol.transaction.KeyState;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.coordinator.format.KeyRecord;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.coordinator.format.WithheldOutcomes;
+import io.verdict.server.coordinator.state.LeaderLog;
+import io.verdict.server.coordinator.state.ShardState;
+import io.verdict.server.coordinator.store.ShardStore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's view of the idempotency keys: the store, overlaid with the keys that it has appended
+ * and that a read in progress may have missed.
+ */
+public final class KeyManager {
+  private static final ThrottledLog BROKER_WAITS = new ThrottledLog(KeyManager.class);
+
+  private final ClusterMetadata metadata;
+  private final ShardState state;
+  private final ShardStore store;
+  private final LeaderLog log;
+  private final CoordinatorConfig config;
+  private final KeyAbsenceValidator horizon;
+  private final Map<String, RecentKey> recentKeys = new HashMap<>();
+  private int pendingRequestCount;
+
+  /** An appended key. Its record has the log index once it is committed. */
+  private static final class RecentKey {
+    KeyRecord record;
+
+    RecentKey(KeyRecord record) {
+      this.record = record;
+    }
+  }
+
+  public KeyManager(
+      ShardState state,
+      ShardStore store,
+      LeaderLog log,
+      CoordinatorConfig config,
+      ClusterMetadata metadata) {
+    this.metadata = metadata;
+    this.state = state;
+    this.store = store;
+    this.log = log;
+    this.config = config;
+    this.horizon = new KeyAbsenceValidator(state, config);
+  }
+
+  /**
+   * Reports the key's state at the end of the log, or null if it is unused. The state may be
+   * uncommitted, so it may be revealed only after {@link LeaderLog#runAfterCommit}.
+   */
+  public void readKey(String key, Consumer<@Nullable KeyRecord> callback) {
+    store.readKey(
+        key,
+        storedRecord -> {
+          if (log.isActive()) {
+            RecentKey recentKey = recentKeys.get(key);
+            callback.accept(recentKey != null ? recentKey.record : storedRecord);
+          }
+        });
+  }
+
+  /** Commits a transaction with a key that {@link #readKey} is reporting as unused. */
+  public void appendCommit(TransactionId id, String key, LongConsumer onCommit) {
+    appendKeyRecord(
+        key,
+        new StateRecord.Commit(id, key),
+        index -> new KeyRecord.Committed(id, index, false),
+        onCommit);
+  }
+
+  /** Returns why a transaction must neither commit its key nor report {@code record}, or NONE. */
+  public ErrorCode getAgeError(@Nullable KeyRecord record, @Nullable KeyAge age) {
+    if (isWithheld(record, age != null)) {
+      return ErrorCode.OUTCOME_LOST;
+    }
+    return age == null
+        ? ErrorCode.NONE
+        : horizon.getAgeError(record, horizon.getCurrentAgeMillis(age));
+  }
+
+  public void handleRequest(Connection connection, KeyRequest request) {
+    runRequest(
+        connection,
+        request.requestId(),
+        request.key(),
+        record -> answerRequest(connection, request, record));
+  }
+
+  public void reportCoverage(Connection connection, GetKeyCoverage request) {
+    ErrorCode error = getAdmissionError();
+    if (error != ErrorCode.NONE) {
+      connection.send(KeyCoverageReport.createRefusal(request, error));
+      return;
+    }
+    log.confirmLeadership(
+        () ->
+            connection.send(
+                new KeyCoverageReport(
+                    request.requestId(),
+                    ErrorCode.NONE,
+                    horizon.getHorizonAgeMillis(),
+                    state.getLossHistory().getLostIntervals())));
+  }
+
+  private ErrorCode getAdmissionError() {
+    ErrorCode error = log.getResolutionError();
+    boolean isOverloaded =
+        pendingRequestCount + log.getWaitingTaskCount() >= config.maxPendingRequests();
+    return error == ErrorCode.NONE && isOverloaded ? ErrorCode.OVERLOADED : error;
+  }
+
+  private void runRequest(
+      Connection connection, long requestId, String key, Consumer<@Nullable KeyRecord> onRead) {
+    ErrorCode error = getAdmissionError();
+    if (error != ErrorCode.NONE) {
+      connection.send(createRefusal(requestId, error));
+      return;
+    }
+    log.confirmLeadership(
+        () -> {
+          pendingRequestCount++;
+          readKey(
+              key,
+              record -> {
+                pendingRequestCount--;
+                onRead.accept(record);
+              });
+        });
+  }
+
+  /** A delayed resolution may have closed a lost key, so that counts as unstored too. */
+  private boolean isWithheld(@Nullable KeyRecord record, boolean hasCreationTime) {
+    WithheldOutcomes withheld = state.getWithheldOutcomes();
+    return withheld.containsKey(record, hasCreationTime)
+        || (!hasCreationTime
+            && record instanceof KeyRecord.Closure
+            && withheld.followsUnacknowledgedLoss(
+                record.logIndex() > 0 ? record.logIndex() : Long.MAX_VALUE));
+  }
+
+  private ErrorCode getKeyError(KeyRequest request, @Nullable KeyRecord record) {
+    // A lookup of an unstored key changes nothing, and its answer names the lost intervals.
+    if (request.resolve()
+        ? isWithheld(record, request.hasCreationTime())
+        : record != null
+            && state.getWithheldOutcomes().containsKey(record, request.hasCreationTime())) {
+      return ErrorCode.OUTCOME_LOST;
+    }
+    return request.handleLogTimeMillis() == ResolveKey.NO_HANDLE
+        ? horizon.getAgeError(record, request.ageMillis())
+        : horizon.getHandleError(record, request.handleLogTimeMillis(), request.hasCreationTime());
+  }
+
+  /**
+   * Controllers that all lack their disks found a second cluster if every broker is down. A key
+   * names no cluster, so only a broker that joins shows that no earlier one has committed it.
+   */
+  public boolean canReportUnusedKey() {
+    if (!config.expectsBrokers()
+        || !metadata.getBrokers().isEmpty()
+        || metadata.getNextGroupId() > GroupIds.FIRST_PARTITION) {
+      return true;
+    }
+    BROKER_WAITS.logEvent(() -> "No key is reported as unused until the first broker has joined");
+    return false;
+  }
+
+  private void answerRequest(
+      Connection connection, KeyRequest request, @Nullable KeyRecord record) {
+    String key = request.key();
+    boolean hasHandle = request.handleLogTimeMillis() != ResolveKey.NO_HANDLE;
+    ErrorCode error = getKeyError(request, record);
+    if (record != null && record.logIndex() == 0) {
+      log.runAfterCommit(() -> handleRequest(connection, request));
+    } else if (error != ErrorCode.NONE) {
+      connection.send(
+          createRefusal(
+              request.requestId(),
+              !request.hasCreationTime() && error == ErrorCode.OUTCOME_LOST
+                  ? ErrorCode.UNKNOWN_PRODUCER
+                  : error));
+    } else if (record == null && !canReportUnusedKey()) {
+      connection.send(createRefusal(request.requestId(), ErrorCode.NO_QUORUM));
+    } else if (!request.resolve()) {
+      connection.send(createStatus(request.requestId(), record));
+    } else if (record == null) {
+      StateRecord.KeyClosure closure = createClosure(request);
+      appendKeyRecord(
+          key,
+          closure,
+          closure::createKeyRecord,
+          index ->
+              connection.send(createStatus(request.requestId(), closure.createKeyRecord(index))));
+    } else {
+      if (hasHandle && record instanceof KeyRecord.Committed committed && !committed.permanent()) {
+        appendKeyRecord(
+            key,
+            new StateRecord.RetainKey(key, committed.winner(), committed.logIndex()),
+            index -> new KeyRecord.Committed(committed.winner(), committed.logIndex(), true),
+            index -> {});
+      }
+      // A handle's answer must wait until the record that makes it permanent is committed.
+      log.runAfterCommit(() -> connection.send(createStatus(request.requestId(), record)));
+    }
+  }
+
+  private StateRecord.KeyClosure createClosure(KeyRequest request) {
+    String key = request.key();
+    long minCreationMillis =
+        request.hasCreationTime() ? horizon.getMinCreationMillis() : Long.MAX_VALUE;
+    long handleHorizonMillis = state.getHandleHorizonMillis();
+    long keyHorizonMillis = state.getKeyHorizonMillis();
+    return keyHorizonMillis < handleHorizonMillis && metadata.getClusterVersion() >= Versions.V3
+        ? new StateRecord.CloseKeyWithHorizons(
+            key, handleHorizonMillis, keyHorizonMillis, minCreationMillis)
+        : new StateRecord.CloseKey(key, handleHorizonMillis);
+  }
+
+  /**
+   * Appends {@code record}; {@code createKeyRecord} maps its log index, or 0, to the key's state.
+   */
+  private void appendKeyRecord(
+      String key,
+      StateRecord record,
+      LongFunction<KeyRecord> createKeyRecord,
+      LongConsumer onCommit) {
+    RecentKey recentKey = new RecentKey(createKeyRecord.apply(0));
+    recentKeys.put(key, recentKey);
+    log.appendRecord(
+        record,
+        index -> {
+          recentKey.record = createKeyRecord.apply(index);
+          store.runAfterSubmittedReads(() -> recentKeys.remove(key, recentKey));
+          onCommit.accept(index);
+        });
+  }
+
+  private KeyStatus createStatus(long requestId, @Nullable KeyRecord record) {
+    long retentionMillis = horizon.getCompleteAgeMillis();
+    if (record instanceof KeyRecord.Committed committed) {
+      return new KeyStatus(
+          requestId,
+          ErrorCode.NONE,
+          KeyState.COMMITTED,
+          committed.winner(),
+          committed.logIndex(),
+          retentionMillis);
+    }
+    return record == null
+        ? new KeyStatus(requestId, ErrorCode.NONE, KeyState.NOT_FOUND, null, 0, retentionMillis)
+        : new KeyStatus(
+            requestId, ErrorCode.NONE, KeyState.CLOSED, null, record.logIndex(), retentionMillis);
+  }
+
+  public static KeyStatus createRefusal(long requestId, ErrorCode error) {
+    return new KeyStatus(requestId, error, KeyState.NOT_FOUND, null, 0, 0);
+  }
+}

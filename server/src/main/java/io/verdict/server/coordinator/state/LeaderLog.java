@@ -1,0 +1,247 @@
+package io.verdict.server.coordinator.state;
+
+import static io.verdict.protocol.InvariantViolation.check;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.Versions;
+import io.verdict.server.coordinator.CoordinatorConfig;
+import io.verdict.server.coordinator.format.ProducerEpoch;
+import io.verdict.server.coordinator.format.StateLogEntry;
+import io.verdict.server.coordinator.format.StateRecord;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.runtime.LoopContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * A shard's log as its leader uses it during one term. The records of one iteration share an entry.
+ *
+ * <p>Callbacks run in append order, after their entry is applied. When the term ends they are
+ * dropped, since their records may or may not commit; requesters resend to the next leader.
+ */
+public final class LeaderLog {
+  private static final int MAX_RECORDS_PER_ENTRY = 2_048;
+
+  /** An idle leader logs its time this often, so that keys and producers still expire. */
+  private static final long LOG_TIME_INTERVAL_MILLIS = 2_000;
+
+  /** A lost interval is reported to start at most about this much too early. */
+  private static final long WALL_CLOCK_INTERVAL_MILLIS = 10_000;
+
+  private final Replica replica;
+  private final ClusterMetadata metadata;
+  private final DataLossHistory lossHistory;
+  private final EventLoop loop;
+  private final CoordinatorConfig config;
+  private final long term;
+  private final long startLogTimeMillis;
+  private final long startNanos;
+  private final ArrayDeque<Batch> bufferedBatches = new ArrayDeque<>();
+  private final ArrayDeque<Batch> appendedBatches = new ArrayDeque<>();
+  private final Multiset<Long> producersWithEpochChange = HashMultiset.create();
+  private List<Runnable> unconfirmedTasks = new ArrayList<>();
+  private long lastEntryLogTimeMillis;
+  private long nextWallClockLogTimeMillis;
+  private int waitingTaskCount;
+  private boolean flushScheduled;
+
+  /**
+   * A replica stores its commit index only with a later entry, and a recovery withholds the
+   * outcomes beyond it. So an idle leader follows its last records with an empty entry.
+   */
+  private boolean endsWithRecords;
+
+  private boolean active = true;
+
+  private static final class Batch {
+    final List<StateRecord> records = new ArrayList<>();
+    final List<LongConsumer> callbacks = new ArrayList<>();
+    long index;
+  }
+
+  public LeaderLog(
+      Replica replica, LoopContext context, CoordinatorConfig config, ShardState state) {
+    long logTimeMillis = state.getLogTimeMillis();
+    this.replica = replica;
+    this.loop = context.loop();
+    this.metadata = context.cluster().getMetadata();
+    this.lossHistory = state.getLossHistory();
+    this.config = config;
+    this.term = replica.getTerm();
+    this.startLogTimeMillis = logTimeMillis;
+    this.startNanos = loop.getMonotonicNanos();
+    this.lastEntryLogTimeMillis = logTimeMillis - LOG_TIME_INTERVAL_MILLIS;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public boolean isActive() {
+    return active;
+  }
+
+  public void endTerm() {
+    active = false;
+  }
+
+  /** Returns why new work must be refused, or NONE. */
+  public ErrorCode getAdmissionError() {
+    return replica.getAppendError();
+  }
+
+  /** Returns why a resolution must be refused, or NONE. Overload and a full disk are no reason. */
+  public ErrorCode getResolutionError() {
+    ErrorCode error = replica.getAppendError();
+    if (error == ErrorCode.NOT_LEADER) {
+      return error;
+    }
+    return replica.hasQuorum() ? ErrorCode.NONE : ErrorCode.NO_QUORUM;
+  }
+
+  /** Returns the number of tasks in {@link #runAfterCommit} and {@link #confirmLeadership}. */
+  public int getWaitingTaskCount() {
+    return waitingTaskCount;
+  }
+
+  public void appendRecord(StateRecord record) {
+    if (bufferedBatches.isEmpty()
+        || bufferedBatches.getLast().records.size() >= MAX_RECORDS_PER_ENTRY) {
+      bufferedBatches.add(new Batch());
+    }
+    bufferedBatches.getLast().records.add(record);
+    scheduleFlush();
+  }
+
+  /** Appends {@code record}; {@code onCommit} receives the index of its entry. */
+  public void appendRecord(StateRecord record, LongConsumer onCommit) {
+    appendRecord(record);
+    bufferedBatches.getLast().callbacks.add(onCommit);
+  }
+
+  /** Appends a record that may close the open epoch of {@code producerId}. */
+  public void appendEpochChange(long producerId, StateRecord record) {
+    producersWithEpochChange.add(producerId);
+    appendRecord(record, index -> producersWithEpochChange.remove(producerId));
+  }
+
+  /** Closes {@code epoch}, unless an uncommitted record already does. */
+  public void closeEpoch(ProducerEpoch epoch) {
+    long producerId = epoch.getProducerId();
+    if (!hasUncommittedEpochChange(producerId)) {
+      appendEpochChange(producerId, new StateRecord.CloseEpoch(producerId, epoch.getEpoch()));
+    }
+  }
+
+  /** While this is true, no decision for the producer may be appended: its epoch may be closing. */
+  public boolean hasUncommittedEpochChange(long producerId) {
+    return !producersWithEpochChange.isEmpty() && producersWithEpochChange.contains(producerId);
+  }
+
+  /** Runs {@code task} once all records appended so far are applied, which may be immediately. */
+  public void runAfterCommit(Runnable task) {
+    Batch lastBatch =
+        bufferedBatches.isEmpty() ? appendedBatches.peekLast() : bufferedBatches.getLast();
+    if (lastBatch == null) {
+      task.run();
+      return;
+    }
+    waitingTaskCount++;
+    lastBatch.callbacks.add(
+        index -> {
+          waitingTaskCount--;
+          task.run();
+        });
+  }
+
+  /** Runs {@code task} once the state is known to include all that was committed before now. */
+  public void confirmLeadership(Runnable task) {
+    unconfirmedTasks.add(task);
+    waitingTaskCount++;
+    scheduleFlush();
+  }
+
+  public void onEntryApplied(long index) {
+    Batch batch = appendedBatches.getFirst();
+    check(batch.index == index, "Applied index %d, but expected %d", index, batch.index);
+    // A callback may add further callbacks to this batch.
+    for (int position = 0; position < batch.callbacks.size(); position++) {
+      batch.callbacks.get(position).accept(index);
+    }
+    appendedBatches.removeFirst();
+  }
+
+  public void onTick() {
+    if (bufferedBatches.isEmpty()
+        && appendedBatches.isEmpty()
+        && (endsWithRecords
+            || getLogTimeMillis() - lastEntryLogTimeMillis >= LOG_TIME_INTERVAL_MILLIS)
+        // Also on a full disk, whose space only the expiry of keys may be able to free.
+        && getResolutionError() == ErrorCode.NONE) {
+      bufferedBatches.add(new Batch());
+    }
+    if (!bufferedBatches.isEmpty() || !unconfirmedTasks.isEmpty()) {
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.runBeforeFlush(this::flushBatches);
+    }
+  }
+
+  private void flushBatches() {
+    flushScheduled = false;
+    if (!active || !replica.isLeader() || replica.getTerm() != term) {
+      return;
+    }
+    while (!bufferedBatches.isEmpty()) {
+      appendBatch(bufferedBatches.removeFirst());
+    }
+    if (!unconfirmedTasks.isEmpty()) {
+      List<Runnable> tasks = unconfirmedTasks;
+      unconfirmedTasks = new ArrayList<>();
+      replica.confirmLeadership(
+          confirmed -> {
+            if (confirmed && active) {
+              waitingTaskCount -= tasks.size();
+              tasks.forEach(Runnable::run);
+            } else {
+              // Contact with the majority may return within this term; the next tick tries again.
+              unconfirmedTasks.addAll(tasks);
+            }
+          });
+    }
+  }
+
+  private void appendBatch(Batch batch) {
+    endsWithRecords = !batch.records.isEmpty();
+    lastEntryLogTimeMillis = getLogTimeMillis();
+    if (lastEntryLogTimeMillis >= nextWallClockLogTimeMillis
+        && metadata.getClusterVersion() >= Versions.V2) {
+      nextWallClockLogTimeMillis = lastEntryLogTimeMillis + WALL_CLOCK_INTERVAL_MILLIS;
+      batch.records.add(new StateRecord.SetWallClock(loop.getWallClockMillis()));
+    }
+    StateLogEntry entry =
+        new StateLogEntry(
+            lastEntryLogTimeMillis,
+            lossHistory.subtractAge(lastEntryLogTimeMillis, config.getKeyLifetimeMillis()),
+            lossHistory.subtractAge(lastEntryLogTimeMillis, config.getHandleLifetimeMillis()),
+            batch.records);
+    batch.index = replica.appendEntry(entry.encodePayload());
+    appendedBatches.add(batch);
+  }
+
+  private long getLogTimeMillis() {
+    return startLogTimeMillis + NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
+  }
+}

@@ -1,0 +1,485 @@
+package io.verdict.server.partition;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.trace.Tracer;
+import io.verdict.protocol.transaction.Limits;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.partition.batch.RecordBatches;
+import io.verdict.server.partition.compaction.PartitionCleaner;
+import io.verdict.server.partition.deferral.PartitionDeferrals;
+import io.verdict.server.partition.log.ControlEntry;
+import io.verdict.server.partition.log.PartitionState;
+import io.verdict.server.partition.log.WriteEntry;
+import io.verdict.server.partition.log.WriteKind;
+import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.write.DuplicateWrites;
+import io.verdict.server.partition.write.ExpiredProducers;
+import io.verdict.server.partition.write.KeyedLog;
+import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.partition.write.SequenceOwner;
+import io.verdict.server.partition.write.SequenceState;
+import io.verdict.server.partition.write.SequenceTable;
+import io.verdict.server.partition.write.WriteCallback;
+import io.verdict.server.partition.write.WriteLocator;
+import io.verdict.server.partition.write.WriteRequest;
+import io.verdict.server.raft.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's write path during one leader epoch. It begins when every earlier entry is applied,
+ * so its view of the log is the applied state plus its own pending writes.
+ */
+public final class PartitionLeader {
+  private static final int MAX_ITEMS_PER_CONTROL_ENTRY = 10_000;
+
+  final PartitionDeferrals deferrals;
+  public final WriteLocator locator;
+  final PartitionCleaner cleaner;
+  public final ExpiredProducers expiredProducers;
+
+  private final BrokerContext context;
+  private final Replica replica;
+  private final Partition partition;
+  private final PartitionState state;
+  private final int leaderEpoch;
+  private final long startNanos;
+
+  /** In index order. */
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+
+  /** The sequence state after the pending writes, for the producers that have any. */
+  private final Long2ObjectHashMap<SequenceState> pendingSequences = new Long2ObjectHashMap<>();
+
+  private final ArrayDeque<PartitionTransaction> unmarkedTransactions = new ArrayDeque<>();
+  private long nextOffset;
+  private long lastWriteIndex;
+  private boolean isClosed;
+  private KeyedLog.OutcomeListener outcomeListener = (transactionId, committed) -> {};
+
+  /** The previous leader's last stable offset was at most this. */
+  private long inheritedEndOffset;
+
+  private long nextProducerSweepNanos;
+
+  /** A write, or a task without an offset, that is completed when {@code index} is applied. */
+  private record PendingWrite(
+      long index, long baseOffset, long appendNanos, WriteCallback callback) {}
+
+  PartitionLeader(
+      BrokerContext context, Replica replica, Partition partition, PartitionState state) {
+    this.context = context;
+    this.replica = replica;
+    this.partition = partition;
+    this.state = state;
+    this.leaderEpoch = Math.toIntExact(replica.getTerm());
+    this.startNanos = context.loop().getActiveNanos();
+    this.nextOffset = state.getNextOffset();
+    this.inheritedEndOffset = nextOffset;
+    this.deferrals = new PartitionDeferrals(context, partition, this, state);
+    this.locator = new WriteLocator(context, partition, this);
+    this.cleaner = new PartitionCleaner(context, partition, this);
+    this.expiredProducers = new ExpiredProducers(context, partition, this);
+    // A random phase spreads the sweeps of partitions that gained their leaders together.
+    long recheckNanos = context.config().producerRecheckInterval().toNanos();
+    this.nextProducerSweepNanos =
+        context.loop().getMonotonicNanos() + context.loop().getRandom().nextLong(recheckNanos);
+  }
+
+  /** Takes over the transactions that have no marker. */
+  void inheritTransactions() {
+    state.getDecidedTransactions().forEach(this::queueMarker);
+    deferrals.inheritDeferrals();
+    for (PartitionTransaction transaction :
+        ImmutableList.copyOf(state.getUndecidedTransactions())) {
+      if (transaction.isCommitKnown) {
+        partition.recordOutcome(transaction.id, /* committed= */ true);
+      }
+      if (transaction.isOpen()) {
+        context.monitor().watchTransaction(this, transaction, /* expectsPush= */ false);
+      }
+    }
+  }
+
+  /** The replica may report the loss of leadership later than it happens. */
+  public boolean isActive() {
+    return !isClosed && replica.isLeader() && replica.getTerm() == leaderEpoch;
+  }
+
+  public boolean isCutOff() {
+    return replica.isCutOff();
+  }
+
+  public int getGroupId() {
+    return replica.getGroupId();
+  }
+
+  public int getLeaderEpoch() {
+    return leaderEpoch;
+  }
+
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  boolean hasResolvedInheritedTransactions() {
+    return state.getLastStableOffset() >= inheritedEndOffset;
+  }
+
+  /** Notes that a transaction is still open, so the previous leader had not passed it either. */
+  public void confirmOpen(PartitionTransaction transaction) {
+    // Readers have passed a deferred transaction, so it is no such bound.
+    if (transaction.hasOffsets() && transaction.getFirstOffset() < inheritedEndOffset) {
+      inheritedEndOffset = transaction.getFirstOffset();
+      partition.notifyChange();
+    }
+  }
+
+  /** Returns a producer's sequence state, including its pending writes. */
+  public @Nullable SequenceState getSequenceState(long producerId) {
+    SequenceState pending = pendingSequences.get(producerId);
+    return pending != null ? pending : state.sequences.getState(producerId);
+  }
+
+  public boolean hasPendingWrites(long producerId) {
+    return pendingSequences.containsKey(producerId);
+  }
+
+  /** Gives {@code task} NONE once the writes appended so far are applied, or else an error. */
+  public void runAfterPendingWrites(Consumer<ErrorCode> task) {
+    if (nextOffset == state.getNextOffset()) {
+      task.accept(ErrorCode.NONE);
+    } else {
+      pendingWrites.add(
+          new PendingWrite(
+              lastWriteIndex,
+              WriteCallback.UNKNOWN_OFFSET,
+              0,
+              (error, unknownOffset) -> task.accept(error)));
+    }
+  }
+
+  /**
+   * Copies complete earlier work, but must leave a full disk space for catch-up and checkpoints.
+   */
+  public boolean mayAppendCopy() {
+    return replica.hasReserveForCopy();
+  }
+
+  /** Continues after {@code skip}, which this leader epoch has at {@code index} of its log. */
+  void trackSkip(long index, ControlEntry.SkipOffsets skip) {
+    nextOffset = Math.max(nextOffset, skip.endOffset());
+    lastWriteIndex = index;
+  }
+
+  /** Gives a deferred batch the next offsets. */
+  public void appendCopy(WriteEntry original) {
+    Tracer.recordPosition(original.getTransactionId(), getGroupId(), nextOffset);
+    lastWriteIndex = replica.appendEntry(original.encodeCopy(nextOffset, leaderEpoch));
+    nextOffset += original.getRecordCount();
+  }
+
+  /**
+   * Appends, acknowledges as a duplicate, or refuses a write of an admitted producer.
+   *
+   * @param previous the result of {@link #getSequenceState}
+   */
+  public void handleWrite(WriteRequest request, @Nullable SequenceState previous) {
+    if (!deferrals.isHolding() || isNativeDuplicate(request, previous)) {
+      processWrite(request, previous);
+      return;
+    }
+    long dropCount = partition.getProducerDropCount();
+    deferrals.holdRequest(
+        request,
+        error -> {
+          SequenceState current = getSequenceState(request.getProducerId());
+          if (error != ErrorCode.NONE) {
+            request.refuse(error);
+          } else if (current == null && partition.getProducerDropCount() != dropCount) {
+            // The producer's sequence state may have been dropped since it was admitted.
+            request.refuse(ErrorCode.OVERLOADED);
+          } else {
+            processWrite(request, current);
+          }
+        });
+  }
+
+  /** Answers a write whose sequence {@code expiredState} has passed. It is never appended. */
+  public void handleExpiredRetry(WriteRequest request, SequenceState expiredState) {
+    continueEpoch(request, expiredState);
+  }
+
+  private static boolean isNativeDuplicate(WriteRequest request, @Nullable SequenceState previous) {
+    return request.kind() == WriteKind.NATIVE && request.hasUsedSequence(previous);
+  }
+
+  private void processWrite(WriteRequest request, @Nullable SequenceState previous) {
+    if (pendingWrites.size() >= context.config().maxPendingWrites()) {
+      request.refuse(ErrorCode.OVERLOADED);
+      return;
+    }
+    if (!request.kind().isSequenced()) {
+      appendWrite(request, 0, null);
+      return;
+    }
+    int epoch = request.transactionId().epoch();
+    if (previous != null && epoch < previous.epoch()) {
+      request.refuse(ErrorCode.PRODUCER_FENCED);
+    } else if (previous != null && epoch == previous.epoch()) {
+      continueEpoch(request, previous);
+    } else if (previous == null && isSequenceTableFull(request.kind())) {
+      // A stock client retries OVERLOADED, and expiration makes room for it.
+      request.refuse(
+          request.kind() == WriteKind.IDEMPOTENT ? ErrorCode.OVERLOADED : ErrorCode.LIMIT_EXCEEDED);
+    } else if (request.sequence() == request.lowestPendingSequence()) {
+      appendWrite(request, request.sequence(), null);
+    } else {
+      refuseGap(request);
+    }
+  }
+
+  /**
+   * A Kafka client takes a gap as proof that its earlier batches are not stored. They may be in a
+   * successor's log, so only a confirmed leader reports one.
+   */
+  private void refuseGap(WriteRequest request) {
+    if (request.kind() == WriteKind.NATIVE) {
+      request.refuse(ErrorCode.OUT_OF_ORDER_WRITE);
+      return;
+    }
+    replica.confirmLeadership(
+        isConfirmed ->
+            request.refuse(isConfirmed ? ErrorCode.OUT_OF_ORDER_WRITE : ErrorCode.NOT_LEADER));
+  }
+
+  /** Nothing verifies an idempotent producer's id, so those cannot take the whole table. */
+  private boolean isSequenceTableFull(WriteKind kind) {
+    int maxProducers = context.config().maxProducers();
+    return state.sequences.getSize()
+        >= (kind == WriteKind.IDEMPOTENT ? maxProducers / 2 : maxProducers);
+  }
+
+  private void continueEpoch(WriteRequest request, SequenceState previous) {
+    long sequence = request.sequence();
+    if (request.kind() == WriteKind.IDEMPOTENT) {
+      sequence = previous.unwrapKafkaSequence(sequence);
+    }
+    long endSequence =
+        sequence + request.kind().getSequenceCount(RecordBatches.getRecordCount(request.batch()));
+    if (sequence == Math.max(previous.nextSequence(), request.lowestPendingSequence())) {
+      appendWrite(request, sequence, previous);
+    } else if (sequence < previous.firstSequence()) {
+      request.refuse(ErrorCode.WRITE_REJECTED);
+    } else if (endSequence > previous.nextSequence()) {
+      refuseGap(request);
+    } else {
+      answerDuplicate(request, sequence, previous);
+    }
+  }
+
+  /** Answers once the producer's earlier writes, which include the original, are on a majority. */
+  private void answerDuplicate(WriteRequest request, long sequence, SequenceState previous) {
+    Consumer<ErrorCode> onApplied =
+        error -> {
+          if (error == ErrorCode.NONE) {
+            DuplicateWrites.answerDuplicate(partition, request, sequence, previous);
+          } else {
+            request.refuse(error);
+          }
+        };
+    if (hasPendingWrites(request.getProducerId())) {
+      runAfterPendingWrites(onApplied);
+    } else {
+      onApplied.accept(ErrorCode.NONE);
+    }
+  }
+
+  private void appendWrite(WriteRequest request, long sequence, @Nullable SequenceState previous) {
+    ErrorCode error = getAppendError(request);
+    if (error != ErrorCode.NONE) {
+      request.refuse(error);
+      return;
+    }
+    long baseOffset = nextOffset;
+    int recordCount = RecordBatches.getRecordCount(request.batch());
+    nextOffset += recordCount;
+    lastWriteIndex =
+        replica.appendEntry(WriteEntry.encodeWrite(request, sequence, baseOffset, leaderEpoch));
+    pendingWrites.add(
+        new PendingWrite(
+            lastWriteIndex, baseOffset, context.loop().getMonotonicNanos(), request.callback()));
+    if (request.kind().isSequenced()) {
+      int epoch = request.transactionId().epoch();
+      int sequenceCount = request.kind().getSequenceCount(recordCount);
+      pendingSequences.put(
+          request.getProducerId(),
+          SequenceState.advanceState(previous, epoch, sequence, sequenceCount, baseOffset));
+    }
+  }
+
+  private ErrorCode getAppendError(WriteRequest request) {
+    if (request.kind().isTransactional()) {
+      PartitionTransaction transaction = state.findTransaction(request.transactionId());
+      if (transaction != null && transaction.sizeBytes > Limits.MAX_TRANSACTION_BYTES) {
+        return ErrorCode.LIMIT_EXCEEDED;
+      }
+      if (transaction == null
+          && state.getUnmarkedTransactionCount() >= context.config().maxOpenTransactions()) {
+        return ErrorCode.OVERLOADED;
+      }
+    }
+    return replica.getAppendError();
+  }
+
+  /** Acknowledges a write of this leader epoch that has been applied. */
+  void completeWrite(long index, WriteEntry write, long nowNanos) {
+    SequenceState pending = pendingSequences.get(write.getProducerId());
+    if (pending != null && pending.lastBaseOffset() == write.getBaseOffset()) {
+      pendingSequences.remove(write.getProducerId());
+    }
+    completePendingWrites(index, nowNanos);
+  }
+
+  /** Completes what waits for an applied entry that has advanced the next offset. */
+  void completePendingWrites(long index, long nowNanos) {
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().index() <= index) {
+      PendingWrite completed = pendingWrites.removeFirst();
+      if (completed.baseOffset() != WriteCallback.UNKNOWN_OFFSET) {
+        context.deferrals().recordWrite(nowNanos - completed.appendNanos());
+      }
+      completed.callback().onComplete(ErrorCode.NONE, completed.baseOffset());
+    }
+  }
+
+  public void setOutcomeListener(KeyedLog.OutcomeListener listener) {
+    outcomeListener = listener;
+  }
+
+  /** Tells the outcome listener about {@code transaction}, unless it is open. */
+  void reportOutcome(@Nullable PartitionTransaction transaction) {
+    if (transaction != null && transaction.status != PartitionTransaction.Status.OPEN) {
+      outcomeListener.onOutcome(
+          transaction.id, transaction.status == PartitionTransaction.Status.COMMITTED);
+    }
+  }
+
+  /** Acts on the outcome that {@code transaction} has just been given. */
+  void completeTransaction(PartitionTransaction transaction) {
+    queueMarker(transaction);
+    reportOutcome(transaction);
+    locator.onOutcome(transaction.id);
+    context.monitor().recordDecision(transaction);
+    deferrals.scheduleAdvance();
+    if (transaction.status == PartitionTransaction.Status.COMMITTED) {
+      deferrals.recordCommit(transaction);
+    }
+  }
+
+  private void queueMarker(PartitionTransaction transaction) {
+    if (unmarkedTransactions.isEmpty()) {
+      context.markerSink().accept(this);
+    }
+    unmarkedTransactions.add(transaction);
+  }
+
+  /** Appends the queued markers, many to an entry. No reader waits for them. */
+  public void flushMarkers() {
+    while (!unmarkedTransactions.isEmpty()) {
+      List<TransactionId> committed = new ArrayList<>();
+      List<TransactionId> aborted = new ArrayList<>();
+      for (int count = Math.min(unmarkedTransactions.size(), MAX_ITEMS_PER_CONTROL_ENTRY);
+          count > 0;
+          count--) {
+        PartitionTransaction transaction = unmarkedTransactions.removeFirst();
+        (transaction.status == PartitionTransaction.Status.COMMITTED ? committed : aborted)
+            .add(transaction.id);
+      }
+      appendControlEntry(new ControlEntry.Markers(committed, aborted));
+    }
+  }
+
+  public void appendControlEntry(ControlEntry entry) {
+    if (isActive()) {
+      replica.appendEntryLazily(entry.encodeEntry());
+    }
+  }
+
+  /**
+   * Drops the sequence state of fenced and expired producers, once per recheck interval.
+   *
+   * @param expiredOffset an idempotent producer whose last write is below it has expired
+   */
+  void sweepProducers(long nowNanos, long expiredOffset) {
+    if (nowNanos < nextProducerSweepNanos) {
+      return;
+    }
+    nextProducerSweepNanos = nowNanos + context.config().producerRecheckInterval().toNanos();
+    dropProducers(expiredOffset, context.producers()::pollFenced);
+    // A full registry may evict the answers to those checks before the next sweep.
+    context
+        .loop()
+        .schedule(
+            context.getTiming().getProducerCheckTimeoutNanos(),
+            () -> dropProducers(/* expiredOffset= */ 0, context.producers()::isKnownFenced));
+  }
+
+  private void dropProducers(long expiredOffset, Predicate<ProducerEpoch> isFenced) {
+    List<ProducerEpoch> droppedProducers = new ArrayList<>();
+    List<Long> expiredKeys = new ArrayList<>();
+    state.sequences.visitProducers(
+        (producerId, sequenceState) -> {
+          ProducerEpoch producer = new ProducerEpoch(producerId, sequenceState.epoch());
+          boolean isIdempotent =
+              SequenceOwner.fromKey(producerId) instanceof SequenceOwner.Idempotent;
+          boolean isObsolete =
+              isIdempotent
+                  ? sequenceState.lastBaseOffset() < expiredOffset
+                  : isFenced.test(producer);
+          if (!isObsolete || pendingSequences.containsKey(producerId)) {
+            return;
+          }
+          if (isIdempotent && context.supportsVersion(Versions.V3)) {
+            expiredKeys.add(producerId);
+          } else {
+            droppedProducers.add(producer);
+          }
+        });
+    for (List<ProducerEpoch> producers :
+        Lists.partition(droppedProducers, MAX_ITEMS_PER_CONTROL_ENTRY)) {
+      appendControlEntry(new ControlEntry.DropProducers(producers));
+    }
+    // Inserting keys in hash order into a growing table would be quadratic.
+    expiredKeys.sort(null);
+    for (List<Long> keys : Lists.partition(expiredKeys, MAX_ITEMS_PER_CONTROL_ENTRY)) {
+      SequenceTable states = new SequenceTable();
+      keys.forEach(
+          key -> states.putState(key, Objects.requireNonNull(state.sequences.getState(key))));
+      expiredProducers.appendExpiration(states);
+    }
+  }
+
+  /** Fails the pending writes with {@code error}. */
+  void close(ErrorCode error) {
+    isClosed = true;
+    deferrals.close(error);
+    locator.close(error);
+    cleaner.close();
+    while (!pendingWrites.isEmpty()) {
+      pendingWrites.removeFirst().callback().onComplete(error, WriteCallback.UNKNOWN_OFFSET);
+    }
+  }
+}

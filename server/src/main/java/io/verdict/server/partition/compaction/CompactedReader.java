@@ -1,0 +1,135 @@
+package io.verdict.server.partition.compaction;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.server.partition.Partition;
+import io.verdict.server.partition.compaction.CompactedLog.Chunk;
+import io.verdict.server.partition.log.ControlEntry;
+import io.verdict.server.partition.read.ReadResult;
+import io.verdict.server.partition.write.WriteCallback;
+import io.verdict.server.partition.write.WriteRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the chunks of a partition's {@link CompactedLog}. */
+public final class CompactedReader {
+  private final Partition partition;
+  private boolean isSearching;
+
+  /** The running search's argument for {@code onNoDigest}. */
+  private long lastRecordCount;
+
+  /** Batches in offset order, and the offset at which the next read continues. */
+  public record Page(List<CompactedBatch> batches, long nextOffset) {
+    /** Returns at least one batch with records, if there is one. */
+    public ReadResult toReadResult(int maxBytes) {
+      List<ByteBuffer> buffers = new ArrayList<>();
+      int sizeBytes = 0;
+      for (CompactedBatch batch : batches) {
+        int batchBytes = batch.records().length;
+        if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
+          return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, batch.baseOffset());
+        }
+        if (batchBytes > 0) {
+          buffers.add(ByteBuffer.wrap(batch.records()));
+          sizeBytes += batchBytes;
+        }
+      }
+      return new ReadResult(ReadResult.Status.OK, buffers, sizeBytes, nextOffset);
+    }
+  }
+
+  public CompactedReader(Partition partition) {
+    this.partition = partition;
+  }
+
+  /** Reads from {@code offset} to the end of its chunk. Reports null if the read fails. */
+  public void readPage(long offset, Consumer<@Nullable Page> callback) {
+    CompactedLog log = partition.getState().compactedLog;
+    if (partition.isDeleted() || !log.containsOffset(offset)) {
+      callback.accept(null);
+      return;
+    }
+    Chunk chunk = log.getChunk(offset);
+    partition
+        .getReplica()
+        .getLogReader()
+        .readEntries(
+            chunk.index(),
+            /* maxBytes= */ 1,
+            range ->
+                callback.accept(
+                    range == null || partition.isDeleted()
+                        ? null
+                        : decodePage(range.entries().get(0).payload(), offset)));
+  }
+
+  private static Page decodePage(byte[] payload, long offset) {
+    var entry = (ControlEntry.CompactedRecords) ControlEntry.decodeEntry(payload);
+    return new Page(
+        CompactedBatch.Sequence.CODEC.decode(entry.batches()).batches().stream()
+            .filter(batch -> batch.endOffset() > offset)
+            .toList(),
+        entry.chunk().endOffset());
+  }
+
+  /**
+   * Answers a retried batch whose original write is deleted, from the digests in the chunks.
+   *
+   * @param lastBaseOffset the offset of the producer's last batch
+   * @param onNoDigest answers instead if no chunk has the batch's digest. It receives the record
+   *     count of the producer's last batch if that one has a digest, and otherwise 0
+   */
+  public void answerDuplicate(WriteRequest request, long lastBaseOffset, LongConsumer onNoDigest) {
+    if (isSearching) {
+      request.refuse(ErrorCode.OVERLOADED);
+      return;
+    }
+    isSearching = true;
+    lastRecordCount = 0;
+    findDigest(
+        CompactedBatch.computeDigest(request.batch()),
+        lastBaseOffset,
+        Math.min(lastBaseOffset, partition.getState().compactedLog.getEndOffset() - 1),
+        (error, baseOffset) -> {
+          isSearching = false;
+          if (error == ErrorCode.OUT_OF_ORDER_WRITE) {
+            onNoDigest.accept(lastRecordCount);
+          } else {
+            request.callback().onComplete(error, baseOffset);
+          }
+        });
+  }
+
+  private void findDigest(
+      byte[] digest, long lastBaseOffset, long lastOffset, WriteCallback callback) {
+    CompactedLog log = partition.getState().compactedLog;
+    if (!log.containsOffset(lastOffset)) {
+      callback.onComplete(ErrorCode.OUT_OF_ORDER_WRITE, WriteCallback.UNKNOWN_OFFSET);
+      return;
+    }
+    long startOffset = log.getChunkStartOffset(lastOffset);
+    readPage(
+        startOffset,
+        page -> {
+          if (page == null) {
+            callback.onComplete(ErrorCode.OVERLOADED, WriteCallback.UNKNOWN_OFFSET);
+            return;
+          }
+          for (CompactedBatch batch : page.batches()) {
+            if (Arrays.equals(batch.digest(), digest)) {
+              callback.onComplete(ErrorCode.NONE, batch.baseOffset());
+              return;
+            }
+            if (batch.baseOffset() == lastBaseOffset && batch.digest().length > 0) {
+              lastRecordCount = batch.endOffset() - batch.baseOffset();
+            }
+          }
+          findDigest(digest, lastBaseOffset, startOffset - 1, callback);
+        });
+  }
+}

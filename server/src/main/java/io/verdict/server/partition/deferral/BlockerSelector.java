@@ -1,0 +1,162 @@
+package io.verdict.server.partition.deferral;
+
+import com.google.common.collect.Iterables;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.partition.BrokerContext;
+import io.verdict.server.partition.PartitionLeader;
+import io.verdict.server.partition.log.CommittedBatches;
+import io.verdict.server.partition.log.PartitionState;
+import io.verdict.server.partition.transaction.PartitionTransaction;
+import io.verdict.server.partition.write.ProducerEpoch;
+import io.verdict.server.partition.write.SequenceState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the slow transactions that block a partition's readers, and tells which can be deferred.
+ */
+final class BlockerSelector {
+  /** Bounds the work of one poll. A partition with more open transactions is overloaded. */
+  static final int MAX_SCANNED_TRANSACTIONS = 4_096;
+
+  private final BrokerContext context;
+  private final PartitionLeader leader;
+  private final PartitionState state;
+  private final CommittedBatches committedBatches;
+
+  BlockerSelector(
+      BrokerContext context,
+      PartitionLeader leader,
+      PartitionState state,
+      CommittedBatches committedBatches) {
+    this.context = context;
+    this.leader = leader;
+    this.state = state;
+    this.committedBatches = committedBatches;
+  }
+
+  /**
+   * Returns the blockers to defer, each with its producer's later transactions. It stops at the
+   * first that must stay, since no reader gains from those behind it. A producer with pending
+   * writes is included, but must be selected again once they are applied.
+   */
+  List<List<PartitionTransaction>> selectMovableBlockers(Set<Long> deferredProducerIds) {
+    List<List<PartitionTransaction>> selected = new ArrayList<>(0);
+    int freeCount = context.deferrals().getFreeBlockerCount();
+    for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
+      PartitionTransaction first = transactions.get(0);
+      long producerId = first.id.producerId();
+      freeCount -= transactions.size();
+      if (freeCount < 0
+          || !areEligible(transactions)
+          || !transactions.stream().allMatch(this::mayDefer)
+          || !holdAllLaterWrites(transactions, state.sequences.getState(producerId))
+          || !context.deferrals().canAcquireDeferrals(transactions.size())) {
+        break;
+      }
+      if (!leader.hasPendingWrites(producerId)) {
+        context.deferrals().acquireDeferrals(transactions.size());
+      }
+      selected.add(transactions);
+    }
+    return selected;
+  }
+
+  /** Returns the blockers of other producers' records that the rules of order keep in place. */
+  List<PartitionTransaction> selectImmovableBlockers(Set<Long> deferredProducerIds) {
+    if (state.getOpenTransactions().size() > MAX_SCANNED_TRANSACTIONS) {
+      return List.of(); // A producer's unscanned transactions would look as if they had ended.
+    }
+    List<PartitionTransaction> selected = new ArrayList<>(0);
+    for (List<PartitionTransaction> transactions : groupBlockers(deferredProducerIds)) {
+      PartitionTransaction first = transactions.get(0);
+      long producerId = first.id.producerId();
+      boolean precedesEndedWrite =
+          !holdAllLaterWrites(transactions, state.sequences.getState(producerId));
+      // A leader change alone must not abort a transaction that its application holds open.
+      boolean isInheritedAttempt = !mayDefer(first) && first.isCommitAttempt();
+      if (areEligible(transactions) && (precedesEndedWrite || isInheritedAttempt)) {
+        long blockedOffset = committedBatches.getLastOffsetOfOthers(producerId);
+        long maxPlacementNanos = getMaxPlacementNanos();
+        transactions.stream()
+            .takeWhile(transaction -> isBlocker(transaction, blockedOffset, maxPlacementNanos))
+            .forEach(selected::add);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the open transactions of each producer that has a slow blocker, by first offset. */
+  private Collection<List<PartitionTransaction>> groupBlockers(Set<Long> excludedProducerIds) {
+    long maxPlacementNanos = getMaxPlacementNanos();
+    Map<Long, List<PartitionTransaction>> transactionsByProducer = new LinkedHashMap<>();
+    for (PartitionTransaction transaction :
+        Iterables.limit(state.getOpenTransactions(), MAX_SCANNED_TRANSACTIONS)) {
+      long producerId = transaction.id.producerId();
+      boolean isBlocker =
+          isBlocker(transaction, committedBatches.getLastOffset(), maxPlacementNanos);
+      if (!isBlocker && transactionsByProducer.isEmpty()) {
+        break;
+      }
+      if (transactionsByProducer.containsKey(producerId)
+          || (isBlocker && !excludedProducerIds.contains(producerId))) {
+        transactionsByProducer
+            .computeIfAbsent(producerId, unused -> new ArrayList<>())
+            .add(transaction);
+      }
+    }
+    return transactionsByProducer.values();
+  }
+
+  private long getMaxPlacementNanos() {
+    return context.loop().getMonotonicNanos() - context.deferrals().getDelayNanos();
+  }
+
+  private static boolean isBlocker(
+      PartitionTransaction transaction, long blockedOffset, long maxPlacementNanos) {
+    return transaction.getFirstOffset() < blockedOffset
+        && transaction.placementNanos <= maxPlacementNanos;
+  }
+
+  /** Returns false for the transactions that block readers until they end. */
+  private boolean areEligible(List<PartitionTransaction> transactions) {
+    long sizeBytes = 0;
+    for (PartitionTransaction transaction : transactions) {
+      TransactionId id = transaction.id;
+      if (!transaction.isNative
+          || transaction.placementEpoch < 0
+          || !context.producers().canLocateWrites(new ProducerEpoch(id.producerId(), id.epoch()))
+          || !context.cluster().hasQuorum(GroupIds.getShardGroupId(id.shard()))) {
+        return false;
+      }
+      sizeBytes += transaction.sizeBytes;
+    }
+    return sizeBytes <= Deferral.MAX_BYTES;
+  }
+
+  /**
+   * A deposed leader serves a transaction as soon as it learns of the commit, and would not know of
+   * its successor's deferral. So a successor needs the permission of the leader that assigned the
+   * offsets.
+   */
+  private boolean mayDefer(PartitionTransaction transaction) {
+    return transaction.placementEpoch == leader.getLeaderEpoch()
+        || transaction.isDeferrableBySuccessors;
+  }
+
+  /** Returns whether a producer's transactions hold all its writes from the first one's on. */
+  private static boolean holdAllLaterWrites(
+      List<PartitionTransaction> transactions, @Nullable SequenceState sequences) {
+    long batchCount = transactions.stream().mapToLong(PartitionTransaction::getBatchCount).sum();
+    PartitionTransaction first = transactions.get(0);
+    return sequences != null
+        && sequences.epoch() == first.id.epoch()
+        && sequences.nextSequence() == first.firstSequence + batchCount;
+  }
+}

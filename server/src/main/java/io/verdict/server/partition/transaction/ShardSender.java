@@ -1,0 +1,218 @@
+package io.verdict.server.partition.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.GatewayMessage.BacklogReport;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.TransactionTiming;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.PacedSender;
+import io.verdict.server.runtime.ShardPacketBudget;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one event loop's votes and inquiries no faster than the controllers process them. Both are
+ * repeated for every pending transaction, and a controller that reads such a backlog at once misses
+ * its heartbeats, and passes the backlog to a successor. Here a repetition replaces its queued
+ * copy. See journal/bug-election-collapse.md.
+ */
+public final class ShardSender implements ClusterView.Listener {
+  private static final int MAX_QUEUED_MESSAGES = 250_000;
+
+  /** Each kind has its own queue per shard, so that a backlog of commits delays no abort. */
+  enum Kind {
+    VOTE,
+    INQUIRY
+  }
+
+  private record Route(Kind kind, int shard) {}
+
+  /** A message that may have to wait. */
+  interface Request {
+    Message getMessage();
+
+    /** Returns what this request has in common with its repetitions. */
+    Object getKey();
+
+    /** Returns false if the request may be dropped from its queue. */
+    boolean isNeeded();
+
+    default void onSent() {}
+  }
+
+  private final LoopContext context;
+  private final ClusterView cluster;
+  private final ShardPacketBudget budget;
+  private final PacedSender voteSender;
+  private final Map<Connection, CongestionWindow> windows = new LinkedHashMap<>();
+
+  /** The queues that have messages, each by deduplication key and oldest first. */
+  private final Map<Route, Map<Object, Request>> queues = new HashMap<>();
+
+  /** The keys of {@link #queues} in round-robin order. */
+  private final ArrayDeque<Route> queuedRoutes = new ArrayDeque<>();
+
+  private int queuedCount;
+
+  public ShardSender(LoopContext context) {
+    this.context = context;
+    cluster = context.cluster();
+    budget = new ShardPacketBudget(cluster);
+    voteSender = new PacedSender(context.loop(), connectionCount -> computeIntervalNanos());
+  }
+
+  public void registerHandlers() {
+    context.dispatcher().register(BacklogReport.class, this::handleReport);
+    context.dispatcher().addCloseListener((connection, reason) -> windows.remove(connection));
+    context.loop().scheduleRepeating(cluster.getTiming().getResponseNanos(), this::repeatProbes);
+    cluster.addListener(this);
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    if (!GroupIds.isPartition(groupId)) {
+      drainQueues();
+    }
+  }
+
+  /**
+   * Returns whether {@code request} was sent at once. Otherwise it waits, in the position of any
+   * request with an equal key, or is dropped for lack of a connection.
+   */
+  boolean sendMessage(Kind kind, int shard, Request request) {
+    Route route = new Route(kind, shard);
+    Map<Object, Request> queue = queues.get(route);
+    if (queue == null) {
+      Connection connection = findConnection(route);
+      if (connection == null || trySend(kind, connection, request)) {
+        return connection != null;
+      }
+      queue = new LinkedHashMap<>();
+      queues.put(route, queue);
+      queuedRoutes.add(route);
+    }
+    if (queuedCount < MAX_QUEUED_MESSAGES && queue.put(request.getKey(), request) == null) {
+      queuedCount++;
+    }
+    return false;
+  }
+
+  /** Returns whether the shard's leader is behind with the votes of this loop or of others. */
+  boolean hasBacklog(int shard) {
+    return queues.containsKey(new Route(Kind.VOTE, shard)) || isCongested(shard);
+  }
+
+  /** Returns whether the shard's leader has recently reported that it is short of CPU. */
+  boolean isCongested(int shard) {
+    CongestionWindow window = windows.get(findConnection(new Route(Kind.VOTE, shard)));
+    return window != null && window.isCongested();
+  }
+
+  /** Drops the queued votes of {@code shard}, which the caller must send again. */
+  void discardVotes(int shard) {
+    Route route = new Route(Kind.VOTE, shard);
+    Map<Object, Request> queue = queues.remove(route);
+    if (queue != null) {
+      queuedCount -= queue.size();
+      queuedRoutes.remove(route);
+    }
+  }
+
+  private @Nullable Connection findConnection(Route route) {
+    int groupId = GroupIds.getShardGroupId(route.shard);
+    int nodeId =
+        route.kind == Kind.VOTE ? cluster.getLeaderId(groupId) : cluster.selectResolverId(groupId);
+    return cluster.getConnection(nodeId, groupId);
+  }
+
+  private boolean trySend(Kind kind, Connection connection, Request request) {
+    // An older controller answers no probe, so it has no window.
+    CongestionWindow window =
+        connection.isOpen() && !connection.supportsVersion(Versions.V3)
+            ? null
+            : windows.computeIfAbsent(
+                connection,
+                unused ->
+                    new CongestionWindow(
+                        context.loop(), new TransactionTiming(cluster.getTiming())));
+    if (!connection.isWritable() || (window != null && window.isFull())) {
+      return false;
+    }
+    writeMessage(kind, connection, request.getMessage());
+    request.onSent();
+    if (window != null && window.recordMessage() && connection.isOpen()) {
+      writeMessage(kind, connection, window.createProbe());
+    }
+    return true;
+  }
+
+  private void writeMessage(Kind kind, Connection connection, Message message) {
+    if (kind == Kind.VOTE) {
+      voteSender.sendMessage(connection, message);
+    } else {
+      connection.send(message);
+    }
+  }
+
+  private void handleReport(Connection connection, BacklogReport report) {
+    CongestionWindow window = windows.get(connection);
+    if (window != null) {
+      window.applyReport(report);
+      if (window.isProbeDue()) {
+        voteSender.sendMessage(connection, window.createProbe());
+      }
+      drainQueues();
+    }
+  }
+
+  /** No probe is sent during a handshake, and a controller that is starting ignores it. */
+  private void repeatProbes() {
+    windows.forEach(
+        (connection, window) -> {
+          if (window.isFull() && connection.supportsVersion(Versions.V3)) {
+            voteSender.sendMessage(connection, window.createProbe());
+          }
+        });
+    drainQueues();
+  }
+
+  /** Sends what the windows allow. A blocked route keeps its turn. */
+  private void drainQueues() {
+    ArrayDeque<Route> readyRoutes = new ArrayDeque<>(queuedRoutes);
+    queuedRoutes.clear();
+    while (!readyRoutes.isEmpty()) {
+      Route route = readyRoutes.removeFirst();
+      Iterator<Request> messages = requireNonNull(queues.get(route)).values().iterator();
+      if (!messages.hasNext()) {
+        queues.remove(route);
+      } else if (trySendOrDrop(route, messages.next())) {
+        messages.remove();
+        queuedCount--;
+        readyRoutes.add(route);
+      } else {
+        queuedRoutes.add(route);
+      }
+    }
+  }
+
+  private boolean trySendOrDrop(Route route, Request request) {
+    Connection connection = request.isNeeded() ? findConnection(route) : null;
+    return connection == null || trySend(route.kind, connection, request);
+  }
+
+  /** Gives every loop of every broker an equal share of a shard's packet rate. */
+  private long computeIntervalNanos() {
+    return budget.getPacketIntervalNanos()
+        * cluster.getMetadata().getBrokers().size()
+        * context.loopCount();
+  }
+}

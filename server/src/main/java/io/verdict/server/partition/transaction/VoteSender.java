@@ -1,0 +1,289 @@
+package io.verdict.server.partition.transaction;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.cluster.ClusterView;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.message.BrokerMessage.WriteResponse;
+import io.verdict.protocol.message.CoordinatorMessage.RelayCommit;
+import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
+import io.verdict.protocol.message.GatewayMessage.CommitPart;
+import io.verdict.protocol.message.GatewayMessage.ReturnAddress;
+import io.verdict.protocol.message.GatewayMessage.ShardOverloaded;
+import io.verdict.protocol.message.GatewayMessage.VotingWrite;
+import io.verdict.protocol.message.GatewayMessage.WriteVote;
+import io.verdict.protocol.message.Message;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
+import io.verdict.protocol.timing.PromiseLimits;
+import io.verdict.protocol.timing.TransactionTiming;
+import io.verdict.protocol.transaction.TransactionId;
+import io.verdict.server.partition.Partition;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.MessageDispatcher;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the acknowledgements of voting writes to their shards, in shared packets. A lost vote costs
+ * only time, since the producer resends the write.
+ */
+public final class VoteSender implements ClusterView.Listener {
+  private static final int MAX_RETAINED_VOTES = 250_000;
+
+  private static final long UNDECIDED = Long.MAX_VALUE;
+
+  /** Has all that a periodic scan reads, since by then each further object is a cache miss. */
+  private final class SentVote implements ShardSender.Request {
+    final int groupId;
+    final int shard;
+    final @Nullable PartitionTransaction transaction;
+    final WriteVote vote;
+    final VoteBacklog backlog;
+    final long castTick = tickCount;
+
+    /** The tick of the first transmission, or else {@link #castTick}. */
+    long sendTick = castTick;
+
+    boolean isSent;
+
+    /** Whether the shard cannot have committed the transaction before it gets this vote. */
+    final boolean isFirst;
+
+    /** The tick at which the partition was first seen to have the outcome. */
+    long decisionTick = UNDECIDED;
+
+    SentVote(int groupId, @Nullable PartitionTransaction transaction, WriteVote vote) {
+      this.groupId = groupId;
+      this.shard = vote.transactionId().shard();
+      this.transaction = transaction;
+      this.vote = vote;
+      this.backlog = getBacklog(shard);
+      this.isFirst = transaction != null && transaction.isOpen() && !transaction.hasVoted;
+    }
+
+    @Override
+    public Message getMessage() {
+      return vote;
+    }
+
+    @Override
+    public Object getKey() {
+      return new VoteKey(
+          vote.transactionId(), vote.part().index(), vote.returnAddress().clientId());
+    }
+
+    @Override
+    public boolean isNeeded() {
+      return castTick >= expiredTick;
+    }
+
+    @Override
+    public void onSent() {
+      if (!isSent) {
+        isSent = true;
+        sendTick = tickCount;
+      }
+    }
+  }
+
+  private record VoteKey(TransactionId transactionId, int partIndex, long clientId) {}
+
+  private final LoopContext context;
+  private final IntFunction<@Nullable Partition> getPartition;
+  private final ShardSender sender;
+
+  /** Repeated to a shard's new leader. Producers rely on that, and resend only after a timeout. */
+  private final ArrayDeque<SentVote> sentVotes = new ArrayDeque<>();
+
+  /** By shard, the latest tick in which a vote was sent whose transaction is decided. */
+  private final Long2LongHashMap progressTickByShard = new Long2LongHashMap(-1);
+
+  private final Map<Integer, VoteBacklog> backlogsByShard = new TreeMap<>();
+  private long tickCount;
+
+  /** The calls of the votes that were cast before this tick have ended. */
+  private long expiredTick;
+
+  public VoteSender(
+      LoopContext context, ShardSender sender, IntFunction<@Nullable Partition> getPartition) {
+    this.context = context;
+    this.getPartition = getPartition;
+    this.sender = sender;
+  }
+
+  public void registerHandlers() {
+    MessageDispatcher dispatcher = context.dispatcher();
+    // The dispatcher authorizes the nested write.
+    dispatcher.register(
+        VotingWrite.class,
+        (connection, request) ->
+            dispatcher.onMessage(
+                new VotingConnection(
+                    this,
+                    connection,
+                    request.write().transactionId(),
+                    request.part(),
+                    request.returnAddress()),
+                request.write()));
+    // A producer of wire version 1 then sends its commit request to the shard itself.
+    dispatcher.register(
+        RelayCommit.class,
+        (connection, request) ->
+            connection.send(
+                new TransactionStatus(
+                    request.commit().transactionId(), ErrorCode.NOT_LEADER, null, 0)));
+    context.cluster().addListener(this);
+    context
+        .loop()
+        .scheduleRepeating(
+            context.cluster().getTiming().getRoundTripNanos(), this::removeDecidedVotes);
+  }
+
+  @Override
+  public void onRouteChange(int groupId) {
+    if (!GroupIds.isPartition(groupId) && groupId != GroupIds.METADATA) {
+      // A commit needs the votes of several brokers, so all must send in the order of casting.
+      sender.discardVotes(GroupIds.getShard(groupId));
+      for (SentVote sent : sentVotes) {
+        if (getShardGroupId(sent.vote) == groupId) {
+          sendVote(sent);
+        }
+      }
+    }
+  }
+
+  private void castVote(int groupId, WriteVote vote) {
+    if (sentVotes.size() == MAX_RETAINED_VOTES) {
+      sentVotes.removeFirst();
+    }
+    PartitionTransaction transaction = findTransaction(groupId, vote);
+    SentVote sent = new SentVote(groupId, transaction, vote);
+    sentVotes.add(sent);
+    sendVote(sent);
+    if (transaction != null) {
+      transaction.hasVoted = true;
+    }
+  }
+
+  private VoteBacklog getBacklog(int shard) {
+    return backlogsByShard.computeIfAbsent(shard, unused -> new VoteBacklog());
+  }
+
+  private void reportOverload(Connection producer, int shard) {
+    long pauseNanos = getBacklog(shard).getPauseNanos();
+    if (pauseNanos > 0 && producer.supportsVersion(Versions.V3)) {
+      producer.send(new ShardOverloaded(shard, (int) TimeUnit.NANOSECONDS.toMillis(pauseNanos)));
+    }
+  }
+
+  private void sendVote(SentVote sent) {
+    sender.sendMessage(ShardSender.Kind.VOTE, sent.shard, sent);
+  }
+
+  /**
+   * A leader can fail between pushing an outcome and answering the producer. So a decided vote
+   * stays until its call has ended, or its shard has decided on a vote that was sent afterwards.
+   * Other outcomes prove nothing, since evidence reads find them without a leader.
+   */
+  private void removeDecidedVotes() {
+    for (SentVote sent : sentVotes) {
+      if (sent.decisionTick == UNDECIDED && !isUndecided(sent)) {
+        sent.decisionTick = tickCount;
+        sent.backlog.countDecidedVote();
+        if (sent.isFirst) {
+          progressTickByShard.put(
+              sent.shard, Math.max(progressTickByShard.get(sent.shard), sent.sendTick));
+        }
+      } else if (sent.decisionTick == UNDECIDED
+          && (!sent.isSent || sent.sendTick >= progressTickByShard.get(sent.shard))) {
+        // A vote that the shard has passed waits for another partition instead.
+        sent.backlog.countPendingVote(tickCount - sent.castTick);
+      }
+    }
+    TransactionTiming timing = new TransactionTiming(context.cluster().getTiming());
+    backlogsByShard.forEach(
+        (shard, backlog) -> backlog.completeTick(timing, sender.isCongested(shard)));
+    expiredTick =
+        tickCount - PromiseLimits.COMMIT_NANOS / context.cluster().getTiming().getRoundTripNanos();
+    sentVotes.removeIf(
+        sent -> !sent.isNeeded() || sent.decisionTick < progressTickByShard.get(sent.shard));
+    tickCount++;
+  }
+
+  private boolean isUndecided(SentVote sent) {
+    if (sent.transaction != null && !sent.transaction.isOpen()) {
+      return false;
+    }
+    // A snapshot may have replaced the partition's state.
+    PartitionTransaction current = findTransaction(sent.groupId, sent.vote);
+    return current != null && current.isOpen();
+  }
+
+  private @Nullable PartitionTransaction findTransaction(int groupId, WriteVote vote) {
+    Partition partition = getPartition.apply(groupId);
+    return partition == null ? null : partition.getState().findTransaction(vote.transactionId());
+  }
+
+  private static int getShardGroupId(WriteVote vote) {
+    return GroupIds.getShardGroupId(vote.transactionId().shard());
+  }
+
+  /** The connection of one voting write. It turns an acknowledgement into a vote. */
+  public record VotingConnection(
+      VoteSender votes,
+      Connection producer,
+      TransactionId transactionId,
+      CommitPart part,
+      ReturnAddress returnAddress)
+      implements Connection {
+    @Override
+    public void send(Message message) {
+      if (message instanceof WriteResponse response && response.error() == ErrorCode.NONE) {
+        Peer peer = producer.getPeer();
+        votes.castVote(
+            response.groupId(),
+            new WriteVote(
+                transactionId,
+                part,
+                response.baseOffset(),
+                returnAddress,
+                peer.principal(),
+                peer.wireVersion()));
+        votes.reportOverload(producer, transactionId.shard());
+      } else {
+        producer.send(message);
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return producer.isOpen();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return producer.isWritable();
+    }
+
+    @Override
+    public Peer getPeer() {
+      return producer.getPeer();
+    }
+
+    @Override
+    public long getLastReceiveNanos() {
+      return producer.getLastReceiveNanos();
+    }
+
+    @Override
+    public void close() {
+      producer.close();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.verdict.server.partition.write;
+
+import org.agrona.collections.Hashing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps producer ids to their {@link SequenceState}, in one array with linear probing. A node holds
+ * millions of these entries, and an object for each would dominate its heap and garbage collection.
+ */
+public final class SequenceTable {
+  /** A slot is: producer id, epoch and length of the contiguous run, next sequence, base offset. */
+  private static final int SLOT_LENGTH = 4;
+
+  private static final int EPOCH_AND_RUN = 1;
+  private static final int NEXT_SEQUENCE = 2;
+  private static final int LAST_BASE_OFFSET = 3;
+
+  private long[] slots = new long[4 * SLOT_LENGTH];
+  private int size;
+
+  /** Receives one entry. It must not modify the table. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visitProducer(long producerId, SequenceState state);
+  }
+
+  public static SequenceTable decodeTable(long[] values) {
+    SequenceTable table = new SequenceTable();
+    // The values are in hash order, so inserting them into a growing table would be quadratic.
+    while (table.isOverloaded(values.length / 5)) {
+      table.slots = new long[table.slots.length * 2];
+    }
+    for (int index = 0; index < values.length; index += 5) {
+      table.putState(
+          values[index],
+          new SequenceState(
+              (int) values[index + 1],
+              values[index + 2],
+              values[index + 2] + values[index + 3],
+              values[index + 4]));
+    }
+    return table;
+  }
+
+  /** Returns five values per producer, each small enough to suit a varint. */
+  public long[] encodeTable() {
+    long[] values = new long[size * 5];
+    int index = 0;
+    for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
+      if (isOccupied(slot)) {
+        SequenceState state = readSlot(slot);
+        values[index++] = slots[slot];
+        values[index++] = state.epoch();
+        values[index++] = state.firstSequence();
+        values[index++] = state.nextSequence() - state.firstSequence();
+        values[index++] = state.lastBaseOffset();
+      }
+    }
+    return values;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public @Nullable SequenceState getState(long producerId) {
+    int slot = findSlot(producerId);
+    return isOccupied(slot) ? readSlot(slot) : null;
+  }
+
+  public void putState(long producerId, SequenceState state) {
+    int slot = findSlot(producerId);
+    if (!isOccupied(slot) && isOverloaded(++size)) {
+      doubleCapacity();
+      slot = findSlot(producerId);
+    }
+    long runLength = Math.min(state.nextSequence() - state.firstSequence(), Integer.MAX_VALUE);
+    slots[slot] = producerId;
+    slots[slot + EPOCH_AND_RUN] = (long) state.epoch() << 32 | runLength;
+    slots[slot + NEXT_SEQUENCE] = state.nextSequence();
+    slots[slot + LAST_BASE_OFFSET] = state.lastBaseOffset();
+  }
+
+  public void removeState(long producerId) {
+    int slot = findSlot(producerId);
+    if (!isOccupied(slot)) {
+      return;
+    }
+    size--;
+    slots[slot + NEXT_SEQUENCE] = 0;
+    // Reinsert the rest of the probe chain, which the empty slot would otherwise make unreachable.
+    for (slot = getNextSlot(slot); isOccupied(slot); slot = getNextSlot(slot)) {
+      int targetSlot = findSlot(slots[slot]);
+      if (targetSlot != slot) {
+        System.arraycopy(slots, slot, slots, targetSlot, SLOT_LENGTH);
+        slots[slot + NEXT_SEQUENCE] = 0;
+      }
+    }
+  }
+
+  public void visitProducers(Visitor visitor) {
+    for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
+      if (isOccupied(slot)) {
+        visitor.visitProducer(slots[slot], readSlot(slot));
+      }
+    }
+  }
+
+  private SequenceState readSlot(int slot) {
+    long epochAndRun = slots[slot + EPOCH_AND_RUN];
+    long nextSequence = slots[slot + NEXT_SEQUENCE];
+    return new SequenceState(
+        (int) (epochAndRun >>> 32),
+        nextSequence - (int) epochAndRun,
+        nextSequence,
+        slots[slot + LAST_BASE_OFFSET]);
+  }
+
+  /** A stored state follows at least one write, so its next sequence is positive. */
+  private boolean isOccupied(int slot) {
+    return slots[slot + NEXT_SEQUENCE] != 0;
+  }
+
+  private boolean isOverloaded(int entryCount) {
+    return entryCount > slots.length / SLOT_LENGTH * 3 / 4;
+  }
+
+  private int getNextSlot(int slot) {
+    return (slot + SLOT_LENGTH) & (slots.length - 1);
+  }
+
+  private int findSlot(long producerId) {
+    int slot = (Hashing.hash(producerId) * SLOT_LENGTH) & (slots.length - 1);
+    while (isOccupied(slot) && slots[slot] != producerId) {
+      slot = getNextSlot(slot);
+    }
+    return slot;
+  }
+
+  private void doubleCapacity() {
+    long[] previousSlots = slots;
+    slots = new long[previousSlots.length * 2];
+    for (int slot = 0; slot < previousSlots.length; slot += SLOT_LENGTH) {
+      if (previousSlots[slot + NEXT_SEQUENCE] != 0) {
+        System.arraycopy(previousSlots, slot, slots, findSlot(previousSlots[slot]), SLOT_LENGTH);
+      }
+    }
+  }
+}

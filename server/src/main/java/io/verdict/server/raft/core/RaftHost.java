@@ -1,0 +1,557 @@
+package io.verdict.server.raft.core;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.GroupIds;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.protocol.message.HealthMessage.LedGroup;
+import io.verdict.protocol.message.NodeMessage.GroupWithoutMajority;
+import io.verdict.protocol.message.NodeMessage.StoredReplica;
+import io.verdict.protocol.message.RaftMessage;
+import io.verdict.protocol.message.RaftMessage.Append;
+import io.verdict.protocol.message.RaftMessage.GroupMessage;
+import io.verdict.protocol.message.RaftMessage.Heartbeat;
+import io.verdict.protocol.message.RaftMessage.HeartbeatResponse;
+import io.verdict.protocol.message.RaftMessage.ReplicaMissing;
+import io.verdict.protocol.message.RaftMessage.RetainLog;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.net.Connection;
+import io.verdict.protocol.net.EventLoop;
+import io.verdict.protocol.net.NodeIdentity;
+import io.verdict.protocol.timing.ReplicationTiming;
+import io.verdict.server.raft.GroupLog;
+import io.verdict.server.raft.LogStore;
+import io.verdict.server.raft.Member;
+import io.verdict.server.raft.Membership;
+import io.verdict.server.raft.PositionWitness;
+import io.verdict.server.raft.RaftConfig;
+import io.verdict.server.raft.Replica;
+import io.verdict.server.raft.ReplicaHost;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.raft.SnapshotContent;
+import io.verdict.server.raft.StateMachine;
+import io.verdict.server.raft.health.PeerMonitor;
+import io.verdict.server.raft.transfer.CatchUpThrottle;
+import io.verdict.server.runtime.LoopContext;
+import io.verdict.server.runtime.LossMeter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the replicas of one event loop over its log store and connections.
+ *
+ * <p>Work follows traffic. A replica is flushed at the end of an iteration only if it asked to be,
+ * and is polled only while it has unfinished work; an idle partition costs nothing.
+ */
+public final class RaftHost implements ReplicaHost {
+  public static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final LoopContext context;
+  private final LogStore store;
+  private final PositionWitness witness;
+  private final RaftConfig config;
+  private final ReplicationTiming timing;
+  private final CatchUpThrottle throttle;
+  private final PeerMonitor peerMonitor;
+  private final SharedConnections sharedConnections;
+  private final Map<Integer, GroupLog> unopenedLogs = new TreeMap<>();
+  private final Int2ObjectHashMap<RaftReplica> replicas = new Int2ObjectHashMap<>();
+  private final List<RaftReplica> electedReplicas = new ArrayList<>();
+  private final Map<Connection, PeerLink> links = new LinkedHashMap<>();
+  private final ArrayDeque<RaftReplica> flushQueue = new ArrayDeque<>();
+  private final ArrayDeque<RaftReplica> pollQueue = new ArrayDeque<>();
+  private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushReplicas;
+  private LongSupplier otherLoopStallSource = () -> 0;
+  private IntPredicate targetAgreement = nodeId -> true;
+  private LongConsumer lostDirectoryListener = directoryId -> {};
+  private @Nullable LossMeter lossMeter;
+  private boolean flushScheduled;
+  private boolean extraPollScheduled;
+  private boolean diskStalled;
+  private boolean stopping;
+  private long completedSyncNumber = -1;
+  private long electionCount;
+  private long uncommittedBytes;
+
+  private record SyncWaiter(long syncNumber, RaftReplica replica, Runnable action) {}
+
+  /** Must be called on the context's event loop. */
+  public RaftHost(LoopContext context, LogStore store, PositionWitness witness, RaftConfig config) {
+    this.context = context;
+    this.store = store;
+    this.witness = witness;
+    this.config = config;
+    timing = new ReplicationTiming(context.cluster().getTiming());
+    throttle = new CatchUpThrottle(context.loop(), config.catchUpBytesPerSecond());
+    peerMonitor = new PeerMonitor(this);
+    sharedConnections = new SharedConnections(getNodeId());
+    store.getLogs().forEach(log -> unopenedLogs.put(log.getGroupId(), log));
+    store.setSyncListener(this::completeSyncs);
+    context.dispatcher().register(RaftMessage.class, this::handleMessage);
+    context.dispatcher().addOpenListener(this::handleOpen);
+    context.dispatcher().addCloseListener((connection, reason) -> handleClose(connection));
+    context.loop().scheduleRepeating(POLL_INTERVAL_NANOS, this::poll);
+  }
+
+  @Override
+  public int[] getStoredGroupIds() {
+    return store.getLogs().stream().mapToInt(GroupLog::getGroupId).sorted().toArray();
+  }
+
+  @Override
+  public <T extends StateMachine> T openReplica(
+      int groupId, List<ReplicaId> initialVoters, Function<Replica, T> factory) {
+    InvariantViolation.check(!replicas.containsKey(groupId), "Already open: groupId=%d", groupId);
+    GroupLog storage = unopenedLogs.remove(groupId);
+    if (storage == null) {
+      storage = store.createLog(groupId, createInitialSnapshot(initialVoters));
+    }
+    RaftReplica replica = new RaftReplica(this, storage);
+    T stateMachine = factory.apply(replica);
+    replicas.put(groupId, replica);
+    if (!GroupIds.isPartition(groupId)) {
+      electedReplicas.add(replica);
+    }
+    replica.open(stateMachine);
+    peerMonitor.invalidatePeers();
+    return stateMachine;
+  }
+
+  private Snapshot createInitialSnapshot(List<ReplicaId> initialVoters) {
+    long generation =
+        initialVoters.contains(new ReplicaId(getNodeId(), getDirectoryId()))
+            ? Member.FOUNDING_GENERATION
+            : getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
+    Membership membership =
+        new Membership(initialVoters.stream().map(Member::createFounder).toList(), List.of());
+    return new Snapshot(0, 0, SnapshotContent.encode(generation, membership, new byte[0]));
+  }
+
+  @Override
+  public void deleteReplica(int groupId) {
+    if (closeReplica(groupId) || unopenedLogs.remove(groupId) != null) {
+      store.deleteLog(groupId);
+    }
+  }
+
+  @Override
+  public void archiveReplica(int groupId, String directory, Runnable onDeleted) {
+    InvariantViolation.check(closeReplica(groupId), "Not open: groupId=%d", groupId);
+    store.archiveLog(groupId, directory, onDeleted);
+  }
+
+  /** Returns whether the replica was open. */
+  private boolean closeReplica(int groupId) {
+    RaftReplica replica = replicas.remove(groupId);
+    if (replica != null) {
+      electedReplicas.remove(replica);
+      replica.close();
+      peerMonitor.invalidatePeers();
+    }
+    return replica != null;
+  }
+
+  @Override
+  public @Nullable Replica getReplica(int groupId) {
+    return replicas.get(groupId);
+  }
+
+  public PeerMonitor getPeerMonitor() {
+    return peerMonitor;
+  }
+
+  public Collection<RaftReplica> getReplicas() {
+    return replicas.values();
+  }
+
+  /** Returns how many elections the replicas of this loop have won since the node started. */
+  public long getElectionCount() {
+    return electionCount;
+  }
+
+  /**
+   * Injects a fault: every elected leader on this loop stops leading without a handover, and does
+   * not campaign in the election that follows.
+   */
+  public void deposeLeaders() {
+    for (RaftReplica replica : electedReplicas) {
+      getLoop().runBeforeFlush(replica.getElection()::deposeLeader);
+    }
+  }
+
+  /** Returns the controllers that this loop's elected groups judge unfit to lead, by node id. */
+  public List<Impairment> getControllerImpairments() {
+    Map<Integer, Impairment> impairments = new TreeMap<>();
+    for (RaftReplica replica : electedReplicas) {
+      for (Impairment impairment : replica.getElection().getHealth().getImpairments()) {
+        impairments.putIfAbsent(impairment.nodeId(), impairment);
+      }
+    }
+    return List.copyOf(impairments.values());
+  }
+
+  /** Sets the source of the time for which another event loop of this node has been stalled. */
+  public void setOtherLoopStallSource(LongSupplier source) {
+    otherLoopStallSource = source;
+  }
+
+  /** Sets the test of whether a node has the same target voters for the elected groups. */
+  public void setTargetAgreement(IntPredicate agreement) {
+    targetAgreement = agreement;
+  }
+
+  boolean agreesOnTargets(Member voter) {
+    return targetAgreement.test(voter.nodeId());
+  }
+
+  /** Sets the receiver of each directory id that a recovery removes from a group. */
+  public void setLostDirectoryListener(LongConsumer listener) {
+    lostDirectoryListener = listener;
+  }
+
+  /** Starts to measure at the first call, so that loops without elected groups do not. */
+  public int getLossPerMille() {
+    if (lossMeter == null) {
+      lossMeter = new LossMeter(getLoop(), timing);
+    }
+    return lossMeter.getLossPerMille();
+  }
+
+  public long getOtherLoopStallNanos() {
+    return otherLoopStallSource.getAsLong();
+  }
+
+  /** The groups that a loop leads with a quorum, and how many of them lack a caught-up voter. */
+  public record LeaderCounts(int servingCount, int underReplicatedCount) {}
+
+  public LeaderCounts countLeaders() {
+    List<LedGroup> groups = listLedGroups();
+    return new LeaderCounts(
+        groups.size(), (int) groups.stream().filter(group -> !group.fullyReplicated()).count());
+  }
+
+  /** Returns the groups that this loop leads with a quorum. */
+  public List<LedGroup> listLedGroups() {
+    List<LedGroup> groups = new ArrayList<>();
+    for (RaftReplica replica : replicas.values()) {
+      if (replica.hasQuorum()) {
+        groups.add(
+            new LedGroup(
+                replica.getGroupId(), requireNonNull(replica.getLeader()).isFullyReplicated()));
+      }
+    }
+    return groups;
+  }
+
+  /** Returns the most committed entries that a reachable follower of this loop's leaders lacks. */
+  public long getMaxReplicaLag() {
+    long maxLag = 0;
+    for (RaftReplica replica : replicas.values()) {
+      if (replica.isLeader()) {
+        for (int peerId : replica.getPeerIds()) {
+          maxLag = Math.max(maxLag, replica.getReplicaLag(peerId));
+        }
+      }
+    }
+    return maxLag;
+  }
+
+  /**
+   * Starts to hand over each elected group that this loop leads, and returns whether there is one.
+   * The node is about to exit, so its replicas never campaign again.
+   */
+  public boolean prepareShutdown() {
+    stopping = true;
+    List<RaftReplica> leaders =
+        electedReplicas.stream()
+            .filter(replica -> replica.hasQuorum() && !replica.getPeerIds().isEmpty())
+            .toList();
+    leaders.forEach(replica -> replica.transferLeadership(NodeIdentity.NO_NODE));
+    return !leaders.isEmpty();
+  }
+
+  public List<StoredReplica> describeReplicas() {
+    return replicas.values().stream().map(RaftReplica::describeReplica).toList();
+  }
+
+  /**
+   * Returns the groups that have no majority without their lost voters. With {@code apply} they
+   * continue without those voters, which may lose committed entries.
+   *
+   * @param directoryIds the current directory of each node. A replaced directory never answers
+   *     again, so the lost voters cannot form a second group
+   * @param generationsByGroupId the groups to examine, each with the generations of its current
+   *     replicas by node id, or null for those in which this node votes
+   */
+  public List<GroupWithoutMajority> recoverGroups(
+      Map<Integer, Long> directoryIds,
+      @Nullable Map<Integer, Map<Integer, Long>> generationsByGroupId,
+      boolean apply) {
+    Predicate<Member> isDirectoryLost =
+        voter ->
+            directoryIds.getOrDefault(voter.nodeId(), voter.directoryId()) != voter.directoryId();
+    List<GroupWithoutMajority> groups = new ArrayList<>();
+    for (RaftReplica replica : replicas.values()) {
+      ReplicaLog log = replica.getReplicaLog();
+      Map<Integer, Long> generations =
+          generationsByGroupId == null
+              ? Map.of()
+              : generationsByGroupId.getOrDefault(replica.getGroupId(), Map.of());
+      Predicate<Member> isLost =
+          isDirectoryLost.or(
+              voter ->
+                  generations.getOrDefault(voter.nodeId(), voter.generation())
+                      != voter.generation());
+      for (Membership membership : List.of(log.getMembership(), log.getCommittedMembership())) {
+        boolean isSelected =
+            generationsByGroupId == null
+                ? membership.voters().contains(replica.getMember())
+                : generationsByGroupId.containsKey(replica.getGroupId());
+        if (isSelected
+            && !isLost.test(replica.getMember())
+            && !membership.hasMajority(isLost.negate())) {
+          List<Integer> lostNodeIds =
+              membership.voters().stream().filter(isLost).map(Member::nodeId).toList();
+          groups.add(
+              new GroupWithoutMajority(replica.getGroupId(), log.getLastIndex(), lostNodeIds));
+          if (apply) {
+            membership.voters().stream()
+                .filter(isDirectoryLost)
+                .mapToLong(Member::directoryId)
+                .forEach(lostDirectoryListener);
+            replica.removeLostVoters(isLost);
+          }
+          break;
+        }
+      }
+    }
+    return groups;
+  }
+
+  private void handleMessage(Connection connection, RaftMessage message) {
+    if (message instanceof GroupMessage groupMessage) {
+      RaftReplica replica = replicas.get(groupMessage.groupId());
+      if (replica != null) {
+        int senderId = requireNonNull(connection.getPeer().node()).nodeId();
+        replica.handleMessage(connection, senderId, groupMessage);
+      } else if (message instanceof Append append) {
+        connection.send(new ReplicaMissing(append.groupId(), append.term()));
+      }
+    } else if (message instanceof RetainLog request) {
+      RaftReplica replica = replicas.get(request.groupId());
+      if (replica != null) {
+        replica.getRetentionPin().renewPin();
+      }
+    } else if (message instanceof Heartbeat heartbeat) {
+      witness.recordPosition(connection, heartbeat.walPosition());
+      sharedConnections.recordHeartbeat(connection);
+      boolean stalled = store.getStallNanos() >= timing.getStallTimeoutNanos() / 2;
+      connection.send(
+          new HeartbeatResponse(store.getSyncedWalPosition(), stalled, store.isDiskFull()));
+    } else if (message instanceof HeartbeatResponse response) {
+      peerMonitor.recordResponse(connection);
+      PeerLink link = links.get(connection);
+      if (link != null) {
+        link.handleHeartbeatResponse(response);
+      }
+    }
+  }
+
+  /** Lets the replicas that wait for a connection proceed before the next poll. */
+  private void handleOpen(Connection connection) {
+    if (connection.getPeer().node() != null && !extraPollScheduled) {
+      extraPollScheduled = true;
+      getLoop()
+          .runBeforeFlush(
+              () -> {
+                extraPollScheduled = false;
+                pollReplicas();
+              });
+    }
+  }
+
+  private void handleClose(Connection connection) {
+    sharedConnections.removeConnection(connection);
+    PeerLink link = links.remove(connection);
+    if (link != null) {
+      link.handleClose();
+    }
+    for (RaftReplica replica : electedReplicas) {
+      replica.handleConnectionClose(connection);
+    }
+  }
+
+  private void poll() {
+    long nowNanos = getNowNanos();
+    diskStalled = store.getStallNanos() >= timing.getStallTimeoutNanos();
+    links.values().removeIf(PeerLink::isUnused);
+    for (PeerLink link : List.copyOf(links.values())) {
+      if (!sharedConnections.selectConnection(link.getConnection()).equals(link.getConnection())) {
+        link.moveReplicatorsToSharedLink();
+      }
+      link.poll(nowNanos);
+    }
+    pollReplicas();
+  }
+
+  void pollReplicas() {
+    long nowNanos = getNowNanos();
+    for (int remainingCount = pollQueue.size(); remainingCount > 0; remainingCount--) {
+      RaftReplica replica = pollQueue.remove();
+      replica.pollScheduled = false;
+      if (!replica.isClosed() && replica.poll(nowNanos)) {
+        schedulePoll(replica);
+      }
+    }
+  }
+
+  public void schedulePoll(RaftReplica replica) {
+    if (!replica.pollScheduled) {
+      replica.pollScheduled = true;
+      pollQueue.add(replica);
+    }
+  }
+
+  void scheduleFlush(RaftReplica replica) {
+    if (!replica.flushScheduled) {
+      replica.flushScheduled = true;
+      flushQueue.add(replica);
+      if (!flushScheduled) {
+        flushScheduled = true;
+        getLoop().runBeforeFlush(flushTask);
+      }
+    }
+  }
+
+  private void flushReplicas() {
+    while (!flushQueue.isEmpty()) {
+      RaftReplica replica = flushQueue.remove();
+      replica.flushScheduled = false;
+      if (!replica.isClosed()) {
+        replica.flush();
+      }
+    }
+    flushScheduled = false;
+  }
+
+  /** Runs {@code action} once all changes so far are durable, unless the replica is deleted. */
+  void runAfterSync(RaftReplica replica, Runnable action) {
+    long syncNumber = store.requestSync();
+    syncWaiters.add(new SyncWaiter(syncNumber, replica, action));
+    if (syncNumber <= completedSyncNumber) {
+      getLoop().runBeforeFlush(() -> completeSyncs(completedSyncNumber));
+    }
+  }
+
+  private void completeSyncs(long syncNumber) {
+    completedSyncNumber = syncNumber;
+    while (!syncWaiters.isEmpty() && syncWaiters.element().syncNumber() <= syncNumber) {
+      SyncWaiter waiter = syncWaiters.remove();
+      if (!waiter.replica().isClosed()) {
+        waiter.action().run();
+      }
+    }
+  }
+
+  public @Nullable Connection getOpenConnection(int nodeId, int groupId) {
+    Connection connection = context.cluster().getConnection(nodeId, groupId);
+    return connection != null && connection.isOpen() ? connection : null;
+  }
+
+  /** Sends {@code message} if a connection is open. The caller resends it if necessary. */
+  public void sendToNode(int nodeId, int groupId, RaftMessage message) {
+    Connection connection = getOpenConnection(nodeId, groupId);
+    if (connection != null) {
+      connection.send(message);
+    }
+  }
+
+  /**
+   * Returns the open connection for a group's appends and probes, or null. An elected group shares
+   * none, since its followers campaign when the leader's connection closes.
+   */
+  public @Nullable Connection getAppendConnection(int nodeId, int groupId) {
+    Connection connection = getOpenConnection(nodeId, groupId);
+    return connection != null && GroupIds.isPartition(groupId)
+        ? sharedConnections.selectConnection(connection)
+        : connection;
+  }
+
+  @Nullable PeerLink getLink(int nodeId, int groupId) {
+    Connection connection = getAppendConnection(nodeId, groupId);
+    return connection == null
+        ? null
+        : links.computeIfAbsent(connection, key -> new PeerLink(this, key));
+  }
+
+  void recordPosition(Connection connection, long walPosition) {
+    witness.recordPosition(connection, walPosition);
+  }
+
+  void addUncommittedBytes(long deltaBytes) {
+    uncommittedBytes += deltaBytes;
+  }
+
+  long getUncommittedBytes() {
+    return uncommittedBytes;
+  }
+
+  void countElection() {
+    electionCount++;
+  }
+
+  boolean isDiskStalled() {
+    return diskStalled;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  public int getNodeId() {
+    return context.identity().nodeId();
+  }
+
+  long getDirectoryId() {
+    return context.identity().directoryId();
+  }
+
+  public long getNowNanos() {
+    return context.loop().getActiveNanos();
+  }
+
+  public EventLoop getLoop() {
+    return context.loop();
+  }
+
+  public LogStore getStore() {
+    return store;
+  }
+
+  public ReplicationTiming getTiming() {
+    return timing;
+  }
+
+  public RaftConfig getConfig() {
+    return config;
+  }
+
+  public CatchUpThrottle getThrottle() {
+    return throttle;
+  }
+}

@@ -1,0 +1,340 @@
+package io.verdict.server.raft.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.verdict.protocol.InvariantViolation;
+import io.verdict.protocol.log.LogEntry;
+import io.verdict.protocol.log.ReplicaId;
+import io.verdict.server.raft.GroupLog;
+import io.verdict.server.raft.Member;
+import io.verdict.server.raft.Membership;
+import io.verdict.server.raft.Snapshot;
+import io.verdict.server.raft.SnapshotContent;
+import io.verdict.server.raft.StateMachine;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's log with its synced, committed and applied prefixes, and the membership in it. */
+public final class ReplicaLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
+
+  /** The approximate encoded size of an entry without its payload. */
+  private static final int ENTRY_OVERHEAD_BYTES = 16;
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final GroupLog storage;
+  private final StateMachine stateMachine;
+  private final long generation;
+
+  /** Also the applied index: entries are applied as soon as they are known to be committed. */
+  private long commitIndex;
+
+  private long syncedIndex;
+  private long appendedBytes;
+  private long syncRequestedIndex;
+
+  /** Invalidates the syncs in progress, whose indexes may now hold other entries. */
+  private long truncationCount;
+
+  private Membership committedMembership;
+  private Membership membership;
+  private @Nullable Membership overridingMembership;
+
+  /** The index of the latest membership, or any committed index if that one is committed. */
+  private long membershipIndex;
+
+  ReplicaLog(
+      RaftHost host,
+      RaftReplica replica,
+      GroupLog storage,
+      StateMachine stateMachine,
+      Snapshot snapshot) {
+    this.host = host;
+    this.replica = replica;
+    this.storage = storage;
+    this.stateMachine = stateMachine;
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    generation = content.generation();
+    committedMembership = content.membership();
+    membership = committedMembership;
+    commitIndex = snapshot.index();
+    syncedIndex = storage.getLastIndex();
+    syncRequestedIndex = syncedIndex;
+    findLatestMembership();
+    stateMachine.restoreSnapshot(snapshot.index(), content.state());
+  }
+
+  static int getSizeBytes(LogEntry entry) {
+    return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+  }
+
+  public static int getSizeBytes(List<LogEntry> entries) {
+    int sizeBytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      sizeBytes += getSizeBytes(entries.get(i));
+    }
+    return sizeBytes;
+  }
+
+  public StateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  public long getGeneration() {
+    return generation;
+  }
+
+  public long getBaseIndex() {
+    return storage.getBaseIndex();
+  }
+
+  public long getLastIndex() {
+    return storage.getLastIndex();
+  }
+
+  public long getTerm(long index) {
+    return storage.getTerm(index);
+  }
+
+  public long getLastTerm() {
+    return storage.getTerm(storage.getLastIndex());
+  }
+
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getSyncedIndex() {
+    return syncedIndex;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public Membership getCommittedMembership() {
+    return committedMembership;
+  }
+
+  /**
+   * Removes voters in memory only, since survivors that appended this by themselves could disagree
+   * about one index and term. The next leader appends it. Returns whether anything changed.
+   */
+  boolean overrideMembership(Predicate<Member> isLost) {
+    List<Member> lostVoters = membership.voters().stream().filter(isLost).toList();
+    for (Member voter : lostVoters) {
+      membership = membership.removeVoter(voter, true);
+      overridingMembership = membership;
+    }
+    // A learner with the best log must take part: the voters may lack entries that it has applied.
+    if (!lostVoters.isEmpty() && membership.findVoterIndex(host.getNodeId()) < 0) {
+      membership = membership.addVoter(replica.getMember());
+      overridingMembership = membership;
+    }
+    return !lostVoters.isEmpty();
+  }
+
+  List<ReplicaId> getLatestVotersWith(Member member) {
+    return membership.voters().contains(member) && !isMembershipOverridden()
+        ? membership.getReplicaIds()
+        : List.of();
+  }
+
+  public boolean isMembershipOverridden() {
+    return membership.equals(overridingMembership);
+  }
+
+  public boolean isBacklogged() {
+    StateMachine.ExternalState externalState = stateMachine.getExternalState();
+    return host.getStore().isBacklogged()
+        || (externalState != null && externalState.isBacklogged());
+  }
+
+  public boolean isMembershipCommitted() {
+    return membershipIndex <= commitIndex;
+  }
+
+  /** Returns a positive number if this log is more up to date than one with the given end. */
+  int compareToEnd(long lastIndex, long lastTerm) {
+    int order = Long.compare(getLastTerm(), lastTerm);
+    return order != 0 ? order : Long.compare(getLastIndex(), lastIndex);
+  }
+
+  /** Returns whether this log holds an entry of a log that is known to hold all committed ones. */
+  public boolean containsEntry(long index, long term) {
+    if (index < storage.getBaseIndex()) {
+      return true;
+    }
+    boolean matches = index <= storage.getLastIndex() && storage.getTerm(index) == term;
+    InvariantViolation.check(
+        matches || index > commitIndex,
+        "Conflict with a committed entry: groupId=%d, index=%d, term=%d, commitIndex=%d",
+        storage.getGroupId(),
+        index,
+        term,
+        commitIndex);
+    return matches;
+  }
+
+  /** Returns consecutive entries that are in memory; only a single one exceeds {@code maxBytes}. */
+  public List<LogEntry> getCachedEntries(long firstIndex, int maxBytes) {
+    long lastIndex = storage.getLastIndex();
+    List<LogEntry> entries = new ArrayList<>();
+    int sizeBytes = 0;
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      LogEntry entry = storage.getCachedEntry(index);
+      if (entry == null || (index > firstIndex && sizeBytes + getSizeBytes(entry) > maxBytes)) {
+        break;
+      }
+      entries.add(entry);
+      sizeBytes += getSizeBytes(entry);
+    }
+    return entries;
+  }
+
+  long appendEntry(LogEntry entry) {
+    long index = storage.getLastIndex() + 1;
+    storeEntry(index, entry);
+    return index;
+  }
+
+  /** Stores another log's entries after a common entry, truncating at the first conflict. */
+  void mergeEntries(long previousIndex, List<LogEntry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      long index = previousIndex + 1 + i;
+      LogEntry entry = entries.get(i);
+      if (index > storage.getLastIndex()) {
+        storeEntry(index, entry);
+      } else if (!containsEntry(index, entry.term())) {
+        invalidateSyncsAfter(index - 1);
+        storeEntry(index, entry);
+        findLatestMembership();
+      }
+    }
+  }
+
+  /** Returns the size of the entries that this process has appended. */
+  public long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  private void storeEntry(long index, LogEntry entry) {
+    appendedBytes += getSizeBytes(entry);
+    storage.append(index, entry);
+    if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+      membership = Membership.decode(entry.payload());
+      membershipIndex = index;
+      overridingMembership = null;
+    }
+  }
+
+  private void invalidateSyncsAfter(long index) {
+    truncationCount++;
+    syncedIndex = Math.min(syncedIndex, index);
+    syncRequestedIndex = syncedIndex;
+  }
+
+  private void findLatestMembership() {
+    overridingMembership = null;
+    long index = findLastUnappliedIndex(LogEntry.Type.MEMBERSHIP, storage.getLastIndex());
+    membership =
+        index > 0
+            ? Membership.decode(requireNonNull(storage.getCachedEntry(index)).payload())
+            : committedMembership;
+    membershipIndex = Math.max(index, commitIndex);
+  }
+
+  /** Returns the last unapplied entry of {@code type} up to {@code maxIndex}, or 0. */
+  long findLastUnappliedIndex(LogEntry.Type type, long maxIndex) {
+    for (long index = maxIndex; index > commitIndex; index--) {
+      if (requireNonNull(storage.getCachedEntry(index)).type() == type) {
+        return index;
+      }
+    }
+    return 0;
+  }
+
+  /** Requests a sync of the entries that no earlier request covers. */
+  void syncEntries() {
+    long lastIndex = storage.getLastIndex();
+    if (lastIndex <= syncRequestedIndex) {
+      return;
+    }
+    syncRequestedIndex = lastIndex;
+    long expectedTruncationCount = truncationCount;
+    host.runAfterSync(
+        replica,
+        () -> {
+          if (truncationCount == expectedTruncationCount) {
+            syncedIndex = lastIndex;
+            replica.onEntriesSynced();
+          }
+        });
+  }
+
+  private void commitMembership(Membership next) {
+    if (replica.getLeader() != null && !next.voters().equals(committedMembership.voters())) {
+      LOG.info("Changed membership: groupId={}, voters={}", replica.getGroupId(), next.voters());
+    }
+    committedMembership = next;
+    stateMachine.onMembershipCommitted();
+  }
+
+  /** Commits and applies the entries up to {@code index}. */
+  public void commitEntries(long index) {
+    while (commitIndex < index && !replica.isClosed()) {
+      long entryIndex = ++commitIndex;
+      LogEntry entry = requireNonNull(storage.getCachedEntry(entryIndex));
+      if (entry.type() == LogEntry.Type.COMMAND) {
+        stateMachine.applyEntry(entryIndex, entry.term(), entry.payload());
+      } else if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+        commitMembership(Membership.decode(entry.payload()));
+      }
+      if (!replica.isClosed()) {
+        storage.markApplied(
+            entryIndex, stateMachine.getNextOffset(), stateMachine.getMaxTimestamp());
+        replica.onEntryApplied(entryIndex, entry);
+      }
+    }
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        commitIndex,
+        storage.getTerm(commitIndex),
+        SnapshotContent.encode(generation, committedMembership, stateMachine.createSnapshot()));
+  }
+
+  public Snapshot exportSnapshot(Snapshot snapshot) {
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    byte[] state = stateMachine.exportSnapshot(content.state());
+    return Arrays.equals(state, content.state())
+        ? snapshot
+        : new Snapshot(
+            snapshot.index(),
+            snapshot.term(),
+            SnapshotContent.encode(content.generation(), content.membership(), state));
+  }
+
+  /** Replaces the log, which must not contain the last entry of another replica's snapshot. */
+  public void installSnapshot(Snapshot snapshot) {
+    SnapshotContent content = SnapshotContent.decode(snapshot);
+    invalidateSyncsAfter(commitIndex);
+    storage.installSnapshot(
+        new Snapshot(
+            snapshot.index(),
+            snapshot.term(),
+            SnapshotContent.encode(generation, content.membership(), content.state())));
+    commitIndex = snapshot.index();
+    committedMembership = content.membership();
+    findLatestMembership();
+    stateMachine.restoreSnapshot(commitIndex, content.state());
+    syncEntries();
+  }
+}

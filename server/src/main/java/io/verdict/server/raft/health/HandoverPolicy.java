@@ -1,0 +1,255 @@
+package io.verdict.server.raft.health;
+
+import static io.verdict.protocol.net.NodeIdentity.NO_NODE;
+
+import io.verdict.protocol.message.RaftMessage.Resign;
+import io.verdict.protocol.metadata.Impairment;
+import io.verdict.protocol.timing.ElectionTiming;
+import io.verdict.server.raft.Membership;
+import io.verdict.server.raft.core.Leader;
+import io.verdict.server.raft.core.PeerLink;
+import io.verdict.server.raft.core.RaftHost;
+import io.verdict.server.raft.core.RaftReplica;
+import io.verdict.server.raft.core.ReplicaLog;
+import io.verdict.server.raft.core.Replicator;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when the leader of an elected group stops leading, and who succeeds it. */
+public final class HandoverPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(HandoverPolicy.class);
+
+  /** A successor that is slow too keeps the group for at most this many periods of memory. */
+  private static final int MAX_COOLDOWN_FACTOR = 6;
+
+  /** A controller that keeps relapsing gets its group back after 8 times the rebalance delay. */
+  private static final int MAX_RELAPSE_COUNT = 3;
+
+  private final RaftHost host;
+  private final RaftReplica replica;
+  private final ReplicaLog log;
+  private final GroupHealth health;
+  private final ElectionTiming timing;
+  private final GroupLoad load;
+  private int successorId = NO_NODE;
+  private String reason = "";
+  private long handoverEndNanos;
+  private long majorityContactNanos;
+
+  /** When this leader last saw free space on its disk. */
+  private long diskSpaceNanos;
+
+  /** The leader of the latest term that had one, if it was slow. */
+  private int slowLeaderId = NO_NODE;
+
+  private long cooldownEndNanos;
+  private long maxCooldownEndNanos;
+
+  /** Whether the cooldown follows the demotion of a slow leader's slow successor. */
+  private boolean isRepeatedCooldown;
+
+  /** Whether this leader was fast after its start, so that leading does not make it slow. */
+  private boolean hasLedWithoutSlowness;
+
+  private int previousLeaderId = NO_NODE;
+
+  /** Until then, a fault of the reinstated preferred leader is a relapse. */
+  private long backoffResetNanos = Long.MIN_VALUE;
+
+  private int repeatedImpairmentCount;
+
+  public HandoverPolicy(
+      RaftHost host, RaftReplica replica, GroupHealth health, ElectionTiming timing) {
+    this.host = host;
+    this.replica = replica;
+    this.health = health;
+    this.timing = timing;
+    log = replica.getReplicaLog();
+    load = new GroupLoad(MAX_COOLDOWN_FACTOR * timing.getMemoryNanos(), host.getNowNanos());
+  }
+
+  public void onLeadershipStart() {
+    successorId = NO_NODE;
+    hasLedWithoutSlowness = false;
+    majorityContactNanos = host.getNowNanos() + timing.getCampaignTimeoutNanos();
+  }
+
+  /**
+   * Runs on every replica. If a slow leader's successor is slow too, the group's load is the likely
+   * cause, and another move would not help. So a cooldown follows each such move, and is extended
+   * while the successor is slow.
+   */
+  public void updateCooldown(long nowNanos) {
+    load.recordAppendedBytes(log.getAppendedBytes(), nowNanos);
+    int leaderId = replica.getLeaderId();
+    if (leaderId == NO_NODE) {
+      return;
+    }
+    countRepeatedImpairment(leaderId, nowNanos);
+    boolean isSlow = health.isSlow(leaderId);
+    if (slowLeaderId != NO_NODE && slowLeaderId != leaderId) {
+      isRepeatedCooldown = nowNanos < maxCooldownEndNanos;
+      cooldownEndNanos = nowNanos + timing.getMemoryNanos();
+      maxCooldownEndNanos = nowNanos + MAX_COOLDOWN_FACTOR * timing.getMemoryNanos();
+    } else if (isSlow && nowNanos < cooldownEndNanos) {
+      cooldownEndNanos = Math.min(nowNanos + timing.getMemoryNanos(), maxCooldownEndNanos);
+    }
+    // The leader may resign before this replica's own judgement is final.
+    slowLeaderId = isSlow ? leaderId : NO_NODE;
+  }
+
+  private void countRepeatedImpairment(int leaderId, long nowNanos) {
+    if (previousLeaderId != NO_NODE && previousLeaderId != leaderId) {
+      if (getRank(leaderId) == 0) {
+        backoffResetNanos = nowNanos + host.getConfig().rebalanceDelayNanos();
+      } else if (getRank(previousLeaderId) == 0) {
+        boolean isRepeatedImpairment =
+            previousLeaderId == slowLeaderId && nowNanos < backoffResetNanos;
+        repeatedImpairmentCount =
+            isRepeatedImpairment ? Math.min(repeatedImpairmentCount + 1, MAX_RELAPSE_COUNT) : 0;
+      }
+    }
+    previousLeaderId = leaderId;
+  }
+
+  public void checkLeadership(Leader leader, long nowNanos) {
+    if (!host.getStore().isDiskFull()) {
+      diskSpaceNanos = nowNanos;
+    }
+    if (leader.isInContactWithMajority()
+        && log.getMembership().hasMajority(voter -> !health.isUnresponsive(voter.nodeId()))) {
+      majorityContactNanos = nowNanos;
+    } else if (nowNanos - majorityContactNanos >= timing.getCampaignTimeoutNanos() / 2) {
+      resign(leader, NO_NODE, "it lost contact with a majority");
+      return;
+    }
+    hasLedWithoutSlowness |=
+        nowNanos - leader.getStartNanos() >= timing.getSuccessorGraceNanos()
+            && !health.isSlow(host.getNodeId());
+    Impairment impairment = health.getImpairment(host.getNodeId());
+    if (successorId != NO_NODE) {
+      continueHandover(leader);
+    } else if (nowNanos - Math.max(leader.getStartNanos(), diskSpaceNanos)
+        >= timing.getCampaignTimeoutNanos()) {
+      // Heartbeats have by now shown which followers are full too; a new link does not know it.
+      startHandover(leader, NO_NODE, "its disk is full");
+    } else if (!log.getCommittedMembership().voters().contains(replica.getMember())
+        && log.isMembershipCommitted()) {
+      startHandover(leader, NO_NODE, "it is no longer a voter");
+    } else if (impairment != null
+        && (isStall(impairment) || mayDemoteSlowLeader(leader, nowNanos))) {
+      startHandover(
+          leader,
+          follower ->
+              leader.isCaughtUp(follower)
+                  && health.isHealthyFor(
+                      follower.getNodeId(), timing.getSuccessorBackoffResetNanos()),
+          "it is demoted (" + impairment.cause() + "): " + impairment.detail());
+    } else if (nowNanos >= cooldownEndNanos) {
+      rebalanceLeadership(leader, nowNanos);
+    }
+  }
+
+  private boolean mayDemoteSlowLeader(Leader leader, long nowNanos) {
+    // A successor's slow start stays in the measured round trips for as long again.
+    boolean isStarting =
+        replica.getTerm() > 1
+            && nowNanos - leader.getStartNanos() < 2 * timing.getSuccessorGraceNanos();
+    long roundTripNanos = health.getQuorumRoundTripNanos(host.getNodeId());
+    // The first successor may have a fault of its own, if it is slower than a busy node.
+    boolean mayHaveFault =
+        !isRepeatedCooldown && roundTripNanos > host.getTiming().getOverloadedRoundTripNanos();
+    boolean isUnrelatedToLoad =
+        load.isIdle(nowNanos)
+            && (hasLedWithoutSlowness || roundTripNanos > timing.getMinLeaderTimeoutNanos());
+    return !isStarting && (nowNanos >= cooldownEndNanos || mayHaveFault || isUnrelatedToLoad);
+  }
+
+  private static boolean isStall(Impairment impairment) {
+    return switch (impairment.cause()) {
+      case DISK, UNRESPONSIVE, STOPPING -> true;
+      case SLOW, PACKET_LOSS -> false;
+    };
+  }
+
+  /** Groups that prefer the same node return to it one at a time. */
+  private void rebalanceLeadership(Leader leader, long nowNanos) {
+    Membership membership = log.getMembership();
+    long delayNanos =
+        (host.getConfig().rebalanceDelayNanos() << repeatedImpairmentCount)
+            + replica.getGroupId() / membership.voters().size() * timing.getCampaignTimeoutNanos();
+    if (getRank(host.getNodeId()) != 0
+        && membership.rejoiningNodeIds().isEmpty()
+        && nowNanos - leader.getStartNanos() >= delayNanos) {
+      startHandover(
+          leader,
+          follower ->
+              getRank(follower.getNodeId()) == 0
+                  && health.isHealthyFor(follower.getNodeId(), delayNanos)
+                  && follower.getLink() != null
+                  && nowNanos - follower.getLink().getHealthySinceNanos() >= delayNanos,
+          "the preferred leader is healthy");
+    }
+  }
+
+  /** Hands over to {@code nodeId}, or to the best follower if -1, provided that it is caught up. */
+  public void startHandover(Leader leader, int nodeId, String handoverReason) {
+    startHandover(
+        leader,
+        follower ->
+            nodeId == NO_NODE ? leader.isCaughtUp(follower) : follower.getNodeId() == nodeId,
+        handoverReason);
+  }
+
+  private void startHandover(Leader leader, Predicate<Replicator> filter, String handoverReason) {
+    leader.getReplicators().stream()
+        .filter(follower -> follower.isVoter() && follower.isHealthy() && filter.test(follower))
+        .map(Replicator::getNodeId)
+        .min(
+            Comparator.comparing(
+                    (Integer nodeId) ->
+                        !health.isHealthyFor(nodeId, host.getConfig().rebalanceDelayNanos()))
+                .thenComparing(health.getSuccessorOrder()))
+        .ifPresent(
+            nodeId -> {
+              successorId = nodeId;
+              reason = handoverReason;
+              handoverEndNanos = host.getNowNanos() + timing.getCampaignTimeoutNanos();
+              continueHandover(leader);
+            });
+  }
+
+  private void continueHandover(Leader leader) {
+    leader.flush();
+    Replicator successor = leader.findReplicator(successorId);
+    if (successor != null && successor.hasSentAllEntries() && leader.isCaughtUp(successor)) {
+      // The connection is ordered, so the successor has the whole log when it campaigns.
+      resign(leader, successorId, reason);
+    } else if (host.getNowNanos() >= handoverEndNanos) {
+      successorId = NO_NODE;
+    }
+  }
+
+  public void resign(Leader leader, int nextLeaderId, String resignReason) {
+    LOG.info(
+        "Resigning: groupId={}, term={}, successorId={}, reason={}",
+        replica.getGroupId(),
+        replica.getTerm(),
+        nextLeaderId,
+        resignReason);
+    for (Replicator replicator : leader.getReplicators()) {
+      PeerLink link = replicator.getLink();
+      if (link != null) {
+        link.getConnection()
+            .send(new Resign(replica.getGroupId(), replica.getTerm(), nextLeaderId));
+      }
+    }
+    replica.stopLeading();
+  }
+
+  private int getRank(int nodeId) {
+    return log.getMembership().getRank(nodeId, replica.getGroupId());
+  }
+}

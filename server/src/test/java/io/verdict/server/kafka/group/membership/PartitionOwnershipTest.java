@@ -1,0 +1,323 @@
+package io.verdict.server.kafka.group.membership;
+
+import static io.verdict.server.kafka.group.GroupFixture.GROUP;
+import static io.verdict.server.kafka.group.GroupFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.server.kafka.group.GroupFixture;
+import io.verdict.server.kafka.group.GroupFixture.KafkaTransaction;
+import io.verdict.server.kafka.group.GroupFixture.Member;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class PartitionOwnershipTest {
+  private final GroupFixture fixture = new GroupFixture();
+  private KafkaTransaction transaction = fixture.openKafkaProducer("id", 600_000);
+
+  @Test
+  void refusesOffsetOfUnownedPartition() {
+    Member owner = joinGroup("owner");
+    Member other = joinGroup("other");
+
+    assertThat(commitOffset(other, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(owner, 10)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(other, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsRepeatedRewoundAnonymousAndRevokingCommits() {
+    Member owner = joinGroup("owner");
+    for (long offset : new long[] {10, 10, 5}) {
+      assertThat(commitOffset(owner, offset)).isEqualTo(Errors.NONE);
+    }
+    assertThat(commitOffset(Member.NONE, 6)).isEqualTo(Errors.NONE);
+
+    var revocation = sendHeartbeat(createHeartbeat(owner).setSubscribedTopicNames(List.of()));
+
+    assertThat(revocation.assignment().topicPartitions()).isEmpty();
+    assertThat(commitOffset(owner, 7)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOneTransactionOfFencedMemberWithoutFetch(boolean failOver) {
+    Member member = rejoinAfterSessionTimeout();
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
+
+    assertThat(fixture.sendOffset(transaction, member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOneTransactionOfFencedMemberPerPartition(boolean fetchesPositions) {
+    Member member = rejoinAfterSessionTimeout();
+    assertThat(commitOffset(Member.NONE, 1, 10)).isEqualTo(Errors.NONE);
+    if (fetchesPositions) {
+      fetchOffset(member);
+    }
+
+    for (Errors expected : List.of(Errors.ILLEGAL_GENERATION, Errors.NONE)) {
+      assertThat(commitOffset(member, 0, 10)).isEqualTo(expected);
+      assertThat(commitOffset(member, 1, 10)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void acceptsEveryPartitionOfRefusedMemberThatResubscribes() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    Member member = rejoinAfterSessionTimeout();
+    assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+    sendHeartbeat(createHeartbeat(member).setMemberEpoch(-1));
+    member = joinGroup(member.memberId());
+
+    assertThat(commitOffset(member, 1, 10)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesFencedMemberThatCommitsFetchedPosition() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+
+    assertThat(commitOffset(member, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsFencedMemberThatResumesFromFetchedOffset() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(member, 5)).isEqualTo(Errors.NONE);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+    assertThat(commitOffset(member, 30)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesDepartedMemberOnlyAfterFetchBeforeAssignment(boolean fetchesEarly) {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+    Member owner = joinGroup("owner");
+    Member slow = joinGroup("slow");
+    if (fetchesEarly) {
+      fetchOffset(slow);
+    }
+    assertThat(commitOffset(owner, 10)).isEqualTo(Errors.NONE);
+    sendHeartbeat(createHeartbeat(owner).setMemberEpoch(-1));
+    slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
+
+    assertThat(commitOffset(slow, 10))
+        .isEqualTo(fetchesEarly ? Errors.ILLEGAL_GENERATION : Errors.NONE);
+  }
+
+  @Test
+  void refusesFencedMemberThatRejoinsAtNextCoordinator() {
+    fencePausedMember();
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(joinGroup("paused"), 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsInputOfRejoinedClassicMemberOnce(boolean failOver) {
+    Member rejoined = replaceExpiredClassicMember(/* isSameClient= */ true);
+    if (failOver) {
+      fixture.failOverCoordinator();
+    }
+    fixture.waitForStableOffset();
+
+    Errors staleInputError = commitOffset(rejoined, 3);
+    Errors redeliveredInputError = commitOffset(rejoined, 4);
+
+    assertThat(List.of(staleInputError, redeliveredInputError)).containsOnlyOnce(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "classic-rebalance-commits-input-twice: the requests equal those of a correct client",
+      withExceptions = AssertionError.class)
+  void commitsInputOfClassicMemberOnceAfterAnOrdinaryRebalance() {
+    fixture.clientSoftwareName = "librdkafka";
+    Member rebalanced = fixture.joinGroup(10_000, fixture.joinGroup().memberId());
+    fixture.waitForStableOffset();
+
+    Errors staleInputError = commitOffset(rebalanced, 3);
+    Errors redeliveredInputError = commitOffset(rebalanced, 4);
+
+    assertThat(List.of(staleInputError, redeliveredInputError)).containsOnlyOnce(Errors.NONE);
+  }
+
+  @Test
+  void acceptsRepeatedJoinOfAStaticMemberAndKeepsItsInstanceId() {
+    sendHeartbeat(createJoin("first").setInstanceId("instance"));
+    joinGroup("second");
+    fixture.failOverCoordinator();
+
+    var repeated = sendHeartbeat(createJoin("first").setInstanceId("instance"));
+
+    assertThat(Errors.forCode(repeated.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(repeated.assignment()).isNotNull();
+    for (String otherId : List.of("second", "third")) {
+      assertThat(sendHeartbeat(createJoin(otherId).setInstanceId("instance")).errorCode())
+          .isEqualTo(Errors.UNRELEASED_INSTANCE_ID.code());
+    }
+  }
+
+  @Test
+  void fencesLibrdkafkaMemberThatSendsAHeartbeatAfterItsLeave() {
+    fixture.clientSoftwareName = "librdkafka";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+
+    var response = sendHeartbeat(createHeartbeat(new Member("slow", 0)));
+
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.FENCED_MEMBER_EPOCH);
+    assertThat(commitOffset(joinGroup("slow"), 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void refusesStalePartitionAtNextCoordinator() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+    commitOffset(member, 1, 10);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(member, 0, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void refusesRetryOfRefusedTransactionAtNextCoordinator() {
+    Member member = rejoinAfterSessionTimeout();
+    assertThat(fixture.sendOffset(transaction, member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesDepartedMemberThatFetchesEarlyAtNextCoordinator() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    sendHeartbeat(createHeartbeat(joinGroup("slow")).setMemberEpoch(-1));
+    fixture.failOverCoordinator();
+    Member owner = joinGroup("owner");
+    Member slow = joinGroup("slow");
+    fetchOffset(slow);
+    sendHeartbeat(createHeartbeat(owner).setMemberEpoch(-1));
+    slow = new Member("slow", sendHeartbeat(createHeartbeat(slow)).memberEpoch());
+
+    assertThat(commitOffset(slow, 10)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsFetchedPartitionAtNextCoordinator() {
+    Member member = rejoinAfterSessionTimeout();
+    fetchOffset(member);
+    sendHeartbeat(createHeartbeat(member));
+    fixture.failOverCoordinator();
+
+    assertThat(commitOffset(member, 20)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsRestartedClassicMember() {
+    Member restarted = replaceExpiredClassicMember(/* isSameClient= */ false);
+
+    assertThat(commitOffset(restarted, 3)).isEqualTo(Errors.NONE);
+  }
+
+  /** Only the correlation id distinguishes a librdkafka client that reconnects from a new one. */
+  private Member replaceExpiredClassicMember(boolean isSameClient) {
+    fixture.clientSoftwareName = "librdkafka";
+    fixture.joinGroup();
+    fixture.simulator.runFor(Duration.ofSeconds(50));
+    fixture.correlationId = isSameClient ? 7 : 2;
+    return fixture.joinGroup();
+  }
+
+  private Member rejoinAfterSessionTimeout() {
+    fencePausedMember();
+    return joinGroup("paused");
+  }
+
+  private void fencePausedMember() {
+    Member expired = joinGroup("paused");
+    fixture.simulator.runFor(Duration.ofSeconds(50));
+    fixture.commitOffset(10);
+    assertThat(sendHeartbeat(createHeartbeat(expired)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+  }
+
+  private static ConsumerGroupHeartbeatRequestData createJoin(String memberId) {
+    return createHeartbeat(new Member(memberId, 0))
+        .setRebalanceTimeoutMs(60_000)
+        .setSubscribedTopicNames(List.of(TOPIC))
+        .setTopicPartitions(List.of());
+  }
+
+  private Member joinGroup(String memberId) {
+    var response = sendHeartbeat(createJoin(memberId));
+    assertThat(response.errorCode()).isZero();
+    return new Member(memberId, response.memberEpoch());
+  }
+
+  private static ConsumerGroupHeartbeatRequestData createHeartbeat(Member member) {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(member.memberId())
+        .setMemberEpoch(member.generationId());
+  }
+
+  private ConsumerGroupHeartbeatResponseData sendHeartbeat(
+      ConsumerGroupHeartbeatRequestData request) {
+    return fixture.callCoordinator(request, 1, ConsumerGroupHeartbeatResponseData::errorCode);
+  }
+
+  private void fetchOffset(Member member) {
+    var topic = new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(0, 1));
+    var group =
+        new OffsetFetchRequestGroup()
+            .setGroupId(GROUP)
+            .setMemberId(member.memberId())
+            .setMemberEpoch(member.generationId())
+            .setTopics(List.of(topic));
+    fixture.<OffsetFetchResponseData>callCoordinator(
+        new OffsetFetchRequestData().setRequireStable(true).setGroups(List.of(group)),
+        9,
+        response -> response.groups().get(0).errorCode());
+  }
+
+  private Errors commitOffset(Member member, long offset) {
+    return commitOffset(member, 0, offset);
+  }
+
+  /** Ends the current transaction, with an abort if {@code offset} is refused. */
+  private Errors commitOffset(Member member, int partitionIndex, long offset) {
+    var request = GroupFixture.createCommit(transaction, member, offset);
+    request.topics().get(0).partitions().get(0).setPartitionIndex(partitionIndex);
+    var response = fixture.callCoordinator(request, 5, GroupFixture::getTransactionalErrorCode);
+    Errors error = Errors.forCode(GroupFixture.getTransactionalErrorCode(response));
+    transaction = fixture.endTransaction(transaction, error == Errors.NONE);
+    return error;
+  }
+}

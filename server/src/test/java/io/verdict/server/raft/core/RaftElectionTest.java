@@ -1,0 +1,224 @@
+package io.verdict.server.raft.core;
+
+import static io.verdict.server.raft.core.RaftTestCluster.DROP_NOTHING;
+import static io.verdict.server.raft.core.RaftTestCluster.SHARD;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.verdict.protocol.ErrorCode;
+import io.verdict.server.raft.RaftConfig;
+import io.verdict.server.raft.Replica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Elected leadership on five nodes. All durations are in simulated time. */
+class RaftElectionTest {
+  private static final List<Integer> GROUP_IDS = List.of(0, 1, 2, 3, 4, 5);
+
+  private RaftTestCluster cluster;
+
+  static LongStream getSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("raft.seedCount", 5));
+  }
+
+  /** Starts the groups, and appends a command to each about every 60 ms. */
+  private void startCluster(long seed) {
+    cluster = new RaftTestCluster(seed, 5, RaftConfig.DEFAULT);
+    GROUP_IDS.forEach(groupId -> cluster.foundGroup(groupId, 0, 1, 2, 3, 4));
+    GROUP_IDS.forEach(cluster::waitForLeader);
+    repeatRandomly(
+        10,
+        () -> {
+          int groupId = cluster.simulator.getRandom().nextInt(GROUP_IDS.size());
+          RaftTestNode leader = cluster.findLeader(groupId);
+          if (leader != null) {
+            leader.getReplica(groupId).appendEntry(cluster.createCommand());
+          }
+        });
+    cluster.runForMillis(1000 + cluster.simulator.getRandom().nextInt(100));
+  }
+
+  private void repeatRandomly(double meanDelayMillis, Runnable action) {
+    cluster.simulator.schedule(
+        (long) (cluster.simulator.getRandom().nextExponential() * meanDelayMillis * 1e6),
+        () -> {
+          action.run();
+          repeatRandomly(meanDelayMillis, action);
+        });
+  }
+
+  private void startStorm() {
+    cluster.simulator.getNetwork().setDelay(Duration.ZERO, Duration.ofMillis(50));
+    cluster.nodes.forEach(
+        node -> repeatRandomly(5000, () -> node.stallDisk(Duration.ofMillis(300))));
+  }
+
+  /** Returns the milliseconds from a fault of the shard's leader until another node leads. */
+  private long measureFailoverMillis(Consumer<RaftTestNode> fault) {
+    RaftTestNode oldLeader = cluster.waitForLeader(SHARD);
+    long startNanos = cluster.simulator.getNowNanos();
+    fault.accept(oldLeader);
+    cluster.waitUntil(
+        () -> cluster.findLeader(SHARD) != null && cluster.findLeader(SHARD) != oldLeader);
+    return NANOSECONDS.toMillis(cluster.simulator.getNowNanos() - startNanos);
+  }
+
+  private List<Integer> getLeaderIds() {
+    return GROUP_IDS.stream().map(groupId -> cluster.waitForLeader(groupId).nodeId).toList();
+  }
+
+  @Test
+  void spreadsTheFirstLeadersOverTheNodes() {
+    startCluster(1);
+
+    assertThat(getLeaderIds()).containsExactly(0, 1, 2, 3, 4, 0);
+    assertThat(cluster.getElectionCount()).isEqualTo(GROUP_IDS.size());
+  }
+
+  @Test
+  void holdsNoElectionDuringFiveMinutesOfStorm() {
+    startCluster(1);
+    startStorm();
+
+    for (int step = 0; step < 3000; step++) {
+      cluster.runForMillis(100);
+      for (int groupId : GROUP_IDS) {
+        assertThat(cluster.getReplica(groupId % 5, groupId).hasQuorum()).isTrue();
+      }
+    }
+    assertThat(cluster.getElectionCount()).isEqualTo(GROUP_IDS.size());
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void replacesAKilledLeaderWithoutWaitingForTheTimeout(long seed) {
+    startCluster(seed);
+
+    assertThat(measureFailoverMillis(RaftTestNode::kill)).isLessThan(200);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void replacesAPausedLeaderWhichThenFollows(long seed) {
+    startCluster(seed);
+
+    assertThat(measureFailoverMillis(node -> node.process.pauseFor(Duration.ofSeconds(5))))
+        .isLessThan(260);
+    cluster.runForMillis(10_000);
+    assertThat(cluster.getReplica(1, SHARD).getTerm()).isEqualTo(2);
+    assertThat(cluster.getReplica(1, SHARD).isLeader()).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void replacesEachDeposedLeaderDuringAStorm(long seed) {
+    startCluster(seed);
+    startStorm();
+
+    for (int round = 0; round < 10; round++) {
+      assertThat(measureFailoverMillis(node -> node.host.deposeLeaders())).isLessThan(1500);
+      cluster.runForMillis(2500);
+    }
+  }
+
+  @Test
+  void replacesAResignedLeaderWithoutAPreVote() {
+    startCluster(1);
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(40), Duration.ofMillis(41));
+
+    // The resignation, a vote and the first entry.
+    assertThat(measureFailoverMillis(node -> node.host.deposeLeaders())).isBetween(200L, 240L);
+  }
+
+  @Test
+  void leaderWithAStalledDiskKeepsCommittingAndThenHandsOver() {
+    startCluster(1);
+
+    long failoverMillis =
+        measureFailoverMillis(
+            node -> {
+              node.stallDisk(Duration.ofMinutes(1));
+              cluster.commitCommands(node.getReplica(SHARD), 10);
+            });
+    assertThat(failoverMillis).isBetween(1100L, 1500L);
+  }
+
+  @Test
+  void transfersLeadershipToTheRequestedNode() {
+    startCluster(1);
+
+    assertThat(measureFailoverMillis(node -> node.getReplica(SHARD).transferLeadership(4)))
+        .isLessThan(50);
+    assertThat(cluster.findLeader(SHARD).nodeId).isEqualTo(4);
+  }
+
+  @Test
+  void leaderThatCannotReceiveResigns() {
+    startCluster(1);
+
+    long failoverMillis =
+        measureFailoverMillis(
+            node -> cluster.filter = (sourceId, targetId, message) -> targetId == node.nodeId);
+    assertThat(failoverMillis).isLessThan(1500);
+  }
+
+  @Test
+  void isolatedOrDisconnectedFollowerDoesNotDisturbTheLeader() {
+    startCluster(1);
+
+    cluster.isolateNode(3);
+    cluster.runForMillis(10_000);
+    cluster.filter = DROP_NOTHING;
+    cluster.simulator.getNetwork().resetConnections("node2");
+    cluster.runForMillis(5000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.getReplica(SHARD).getTerm() == 1);
+    assertThat(cluster.getReplica(1, SHARD).hasQuorum()).isTrue();
+  }
+
+  @Test
+  void pauseOfAllNodesCausesNoElection() {
+    startCluster(1);
+
+    cluster.nodes.forEach(node -> node.process.pauseFor(Duration.ofSeconds(10)));
+    cluster.runForMillis(15_000);
+
+    assertThat(cluster.getElectionCount()).isEqualTo(GROUP_IDS.size());
+  }
+
+  @Test
+  void returnsLeadershipOnlyToANodeThatStaysHealthy() {
+    startCluster(1);
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      cluster.getNode(1).kill();
+      cluster.runForMillis(1000);
+      cluster.getNode(1).start();
+      cluster.runForMillis(20_000);
+      assertThat(cluster.findLeader(SHARD).nodeId).isNotEqualTo(1);
+    }
+    cluster.runForMillis(15_000);
+
+    assertThat(getLeaderIds()).containsExactly(0, 1, 2, 3, 4, 0);
+  }
+
+  @Test
+  void singleVoterLeadsAndConfirmsAlone() {
+    cluster = new RaftTestCluster(1, 1, RaftConfig.DEFAULT);
+    cluster.foundGroup(SHARD, 0);
+    Replica leader = cluster.waitForLeader(SHARD).getReplica(SHARD);
+    List<Boolean> results = new ArrayList<>();
+
+    leader.confirmLeadership(results::add);
+    cluster.commitCommands(leader, 3);
+
+    assertThat(results).containsExactly(true);
+    assertThat(leader.getAppendError()).isEqualTo(ErrorCode.NONE);
+  }
+}
