@@ -6,7 +6,7 @@ import statistics
 from collections import defaultdict, namedtuple
 from xml.sax.saxutils import escape
 
-# Each producer count gave its system the highest rate; see journal/kafka-comparison.md.
+# Each producer count gave its system the highest rate; see journal/experiments/kafka-comparison.md.
 System = namedtuple("System", "label driver producer_count color")
 SYSTEMS = {
     "kafka": System("Kafka", "apache_kafka", 150, "#d55e00"),

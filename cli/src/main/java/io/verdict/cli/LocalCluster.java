@@ -45,7 +45,7 @@ record LocalCluster(List<LocalNode> nodes) {
 
   /**
    * As in bin/verdict: less compilation at the start, and none repeated when a fault takes new
-   * branches. See journal/jit-compilation.md.
+   * branches. See journal/experiments/jit-compilation.md.
    */
   private static final List<String> COMPILER_OPTIONS =
       List.of(

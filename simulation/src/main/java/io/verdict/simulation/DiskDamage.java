@@ -76,7 +76,7 @@ final class DiskDamage {
     restartWithWitnesses(node, () -> node.restoreBackup(restoredBackup));
     if (earlierDirectoryIds.contains(node.getDirectoryId())) {
       // The rollback had no witness. Another backup may be one, and would then destroy the
-      // majority: see journal/bug-old-copy-discards-a-current-disk.md.
+      // majority: see journal/bugs/recovery/old-copy-discards-a-current-disk.md.
       backupsByNodeId.clear();
     }
   }

@@ -20,7 +20,8 @@ import org.objectweb.asm.Opcodes;
  * }</pre>
  *
  * <p>Composed method handles are as fast once they are compiled, but delay the first message of
- * each type by milliseconds, and a failover uses many such types. See journal/wire-codec.md.
+ * each type by milliseconds, and a failover uses many such types. See
+ * journal/decisions/wire-codec.md.
  */
 final class RecordCoderGenerator {
   private static final MethodType CONSTRUCTOR_TYPE = methodType(void.class, Format[].class);

@@ -5,7 +5,8 @@ package io.verdict.protocol.netty;
  *
  * <p>Wake-ups, small writes and cold caches cost far more than the messages they carry, so a busy
  * loop lets events accumulate: briefly while processors are free, and longer the more its thread
- * has to wait for one. A lightly loaded loop does not wait. See journal/event-loop-pacing.md.
+ * has to wait for one. A lightly loaded loop does not wait. See
+ * journal/decisions/event-loop-pacing.md.
  */
 final class LoopPacer {
   private static final long WINDOW_NANOS = 50_000_000;

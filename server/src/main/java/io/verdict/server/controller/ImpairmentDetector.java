@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An overloaded broker looks slow or silent too, and its demotion passes the overload on. No
  * measurement separates the two cases reliably, so the demotions are bounded instead: on suspicion,
  * the brokers that share a partition are demoted one at a time, and under load two a minute at
- * most, and a third of the cluster a minute. See journal/leadership-follows-service.md.
+ * most, and a third of the cluster a minute. See journal/decisions/leadership-follows-service.md.
  */
 final class ImpairmentDetector {
   private static final long IDLE_WRITE_RATE = 100;

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the producers that are attached to one event loop: it forwards their messages, and gives
  * them the metadata and evidence of the shards' quorums. It keeps nothing per request and decides
- * nothing, so a producer can move to another gateway at any time. See journal/gateway.md.
+ * nothing, so a producer can move to another gateway at any time. See journal/decisions/gateway.md.
  */
 public final class Gateway implements ClusterView.Listener {
   /** Above the largest write, and leaves room for an envelope. */

@@ -17,7 +17,7 @@ import org.agrona.collections.Int2IntHashMap;
  * The relay through which one gateway reaches each broker. The brokers form a square grid, and a
  * request travels along the gateway's row and then along the leader's column. Each of N brokers so
  * exchanges requests with 2√N others, often enough for them to share packets. See
- * journal/large-clusters.md.
+ * journal/experiments/large-clusters.md.
  */
 record RelayGrid(Int2IntHashMap relayIdsByLeaderId) {
   static final RelayGrid NONE = new RelayGrid(new Int2IntHashMap(NO_NODE));

@@ -139,7 +139,7 @@ public final class ServerProcess {
   /**
    * Nodes that share a machine, as a loopback address shows, free processors for each other by long
    * waits. On its own machine a node trades latency for its own CPU time, which counts for less on
-   * the few controllers; see journal/event-loop-pacing.md.
+   * the few controllers; see journal/decisions/event-loop-pacing.md.
    */
   private static Duration getMaxPacingInterval(NodeConfig config) throws IOException {
     boolean sharesMachine = InetAddress.getByName(config.listener().host()).isLoopbackAddress();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log's last applied entries, without an object for any of them: they live for seconds, so every
  * young collection would copy those objects. The payloads are concatenated in pages, and a position
- * counts their bytes. See journal/optimization.md.
+ * counts their bytes. See journal/experiments/optimization.md.
  */
 final class AppliedEntries implements EntrySource {
   private static final int MIN_CAPACITY = 4;

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * Captures one loop's logs for a checkpoint, at an even rate. A capture at full speed would
- * overload a busy loop until it ends; see journal/optimization.md.
+ * overload a busy loop until it ends; see journal/experiments/optimization.md.
  */
 final class CheckpointCapture {
   /** The mean time between two captures of changed logs. It is below the fsync of a segment. */

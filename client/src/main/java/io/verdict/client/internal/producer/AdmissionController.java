@@ -10,7 +10,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * Limits a producer's concurrent commit calls while they wait in a standing queue. If most calls
  * are slow, one limit covers the producer. Otherwise only the slow destination has one: a shard, or
  * one event loop of a broker. Without a standing queue there is no limit, so a brief stall or a
- * failover refuses nothing. See journal/overload.md. The registry's lock guards it.
+ * failover refuses nothing. See journal/decisions/overload.md. The registry's lock guards it.
  */
 final class AdmissionController {
   static final int[] NO_DESTINATIONS = {};

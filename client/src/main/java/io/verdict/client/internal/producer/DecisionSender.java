@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the shards for decisions until they answer. A small commit travels with its last writes, and
- * takes one round trip; see journal/gateway.md. Confined to the event loop.
+ * takes one round trip; see journal/decisions/gateway.md. Confined to the event loop.
  */
 final class DecisionSender {
   /** A resend of the commit repeats its voting writes, so larger ones are acknowledged first. */

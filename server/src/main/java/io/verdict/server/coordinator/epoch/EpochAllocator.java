@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the producer id and epoch of an open request. Every open gets a new, random id: anything
  * that is derived from stored state repeats when that state is rolled back, and a handle would then
- * name two transactions. See journal/rollbacks.md for the collision probabilities.
+ * name two transactions. See journal/decisions/rollbacks.md for the collision probabilities.
  */
 public record EpochAllocator(
     ShardState state, LeaderLog log, ClusterMetadata metadata, RandomGenerator random) {

@@ -45,7 +45,7 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
   /**
    * A lookup whose filter is not cached reads one partition per sorted run. 64 KiB would save a
    * quarter of a cached lookup's CPU time, but saturate the disk otherwise; see
-   * journal/key-store.md.
+   * journal/decisions/key-store.md.
    */
   private static final int FILTER_PARTITION_BYTES = 4 << 10;
 

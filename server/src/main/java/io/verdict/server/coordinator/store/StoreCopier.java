@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Both ends of the copying of a shard's store. A replica that has applied nothing copies the
  * source's files, which takes almost no processor time. Any other one merges the records that it
- * lacks, as do nodes of version 1. See journal/key-store.md.
+ * lacks, as do nodes of version 1. See journal/decisions/key-store.md.
  */
 final class StoreCopier {
   private static final Logger LOG = LoggerFactory.getLogger(StoreCopier.class);

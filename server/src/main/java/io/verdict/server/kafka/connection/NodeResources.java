@@ -42,7 +42,8 @@ public final class NodeResources {
 
   /**
    * False saves a round trip and the client's {@code retry.backoff.ms} per transaction. It is safe
-   * only if every producer flushes before it commits or aborts; see journal/kafka-protocol.md.
+   * only if every producer flushes before it commits or aborts; see
+   * journal/decisions/kafka-protocol.md.
    */
   public void setEndTxnRetryRequired(boolean isRequired) {
     isEndTxnRetryRequired = isRequired;

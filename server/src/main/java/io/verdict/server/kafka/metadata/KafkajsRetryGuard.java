@@ -13,7 +13,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
  * has acknowledged its part, even if that broker has since become the leader of the failed part. So
  * after a change of leader, a broker acknowledges nothing until the client has refreshed its
  * metadata. If it has acknowledged already, it fails a plain producer's refresh, and with it the
- * call. See journal/bug-kafkajs-retry-drops-moved-partition.md.
+ * call. See journal/bugs/kafka-clients/kafkajs-retry-drops-moved-partition.md.
  */
 public final class KafkajsRetryGuard {
   private static final int PRODUCE_VERSION = 7;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The Java client's first EndTxn can overtake records that it has not sent yet, which would then
  * become part of its next transaction. It sends them before any retry, so the first EndTxn gets a
- * retriable error. See journal/kafka-protocol.md.
+ * retriable error. See journal/decisions/kafka-protocol.md.
  *
  * <p>Version 4 comes from a Java process that ends another one's transaction, as Flink does at
  * recovery, and so has no records to overtake. {@link ResumptionState} recognizes its later

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Coordinates librdkafka's transactions, whose requests do not name their transaction. An add
  * request binds its connection to the shard's current transaction, and EndTxn decides that one. See
- * journal/kafka-transactions-v1.md.
+ * journal/decisions/kafka-transactions-v1.md.
  *
  * <p>It relies on three properties of librdkafka: it has one connection to its coordinator at a
  * time, it commits only after every write was acknowledged, and it answers UNKNOWN_PRODUCER_ID to

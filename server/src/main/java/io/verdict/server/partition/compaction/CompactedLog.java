@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Compaction never changes a log entry. The leader appends the surviving records again, with
  * their offsets, in chunks. So they are replicated, rebuilt and repaired like any entry, and the
  * segments with the originals can be deleted. The chunks cover the offsets from the start offset to
- * the end offset without a gap. See journal/compaction.md.
+ * the end offset without a gap. See journal/decisions/compaction.md.
  */
 public final class CompactedLog {
   public static final long NO_TOMBSTONE = Long.MAX_VALUE;

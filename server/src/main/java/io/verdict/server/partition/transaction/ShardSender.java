@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Sends one event loop's votes and inquiries no faster than the controllers process them. Both are
  * repeated for every pending transaction, and a controller that reads such a backlog at once misses
  * its heartbeats, and passes the backlog to a successor. Here a repetition replaces its queued
- * copy. See journal/bug-election-collapse.md.
+ * copy. See journal/bugs/resources/election-collapse.md.
  */
 public final class ShardSender implements ClusterView.Listener {
   private static final int MAX_QUEUED_MESSAGES = 250_000;

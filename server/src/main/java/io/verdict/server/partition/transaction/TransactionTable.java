@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The links are fields of the transactions. A partition is rarely in the processor's cache when
  * a write arrives, so each further object of a {@code LinkedHashMap} would cost a cache miss; see
- * journal/cache-misses.md.
+ * journal/experiments/cache-misses.md.
  */
 public final class TransactionTable {
   private static final int MAX_SPARSE_CAPACITY = 256;

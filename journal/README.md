@@ -1,0 +1,79 @@
+# Journal
+
+The journal records why Verdict is built as it is, including what was tried and failed. An entry describes the code
+at the time of its writing, so it may name classes that have since been renamed or deleted. The [manual](../README.md#documentation) describes today's product.
+
+| Directory | Contents |
+|---|---|
+| `decisions/` | One file for each design decision: the problem, the options with their numbers, and the choice |
+| `experiments/` | Measurements and comparisons |
+| `bugs/AREA/` | One file for each bug: its trigger, cause and fix |
+
+## Decisions
+
+- [Aborting a commit that waits for a straggler](decisions/abort-the-blocker.md)
+- [Appointed partition leaders](decisions/appointed-leaders.md)
+- [A consumer that charges once](decisions/at-most-once-consumer.md)
+- [Isolating the client's libraries](decisions/client-isolation.md)
+- [The commit protocol and the storage of outcomes](decisions/commit-protocol.md)
+- [Relaying commits through brokers](decisions/commit-relay.md)
+- [Compaction](decisions/compaction.md)
+- [Consumer groups](decisions/consumer-groups.md)
+- [Leading the elected groups from controllers that serve well](decisions/controller-leadership.md)
+- [Delayed and repeated requests](decisions/delayed-requests.md)
+- [Event loop pacing](decisions/event-loop-pacing.md)
+- [Fault injection on real processes](decisions/fault-injection.md)
+- [Who drives a commit](decisions/gateway.md)
+- [Audit, log positions, full disks and a review of the coordinator](decisions/hardening.md)
+- [One diagnosis for health, metrics, logs and the status page](decisions/health-diagnosis.md)
+- [The history check and the measurement of checkout latency](decisions/history-check.md)
+- [Commit over HTTP](decisions/http-commit.md)
+- [The HTTP service](decisions/http-service.md)
+- [The independent check](decisions/independent-check.md)
+- [Kafka's Producer interface on the native client](decisions/kafka-producer-interface.md)
+- [The Kafka protocol](decisions/kafka-protocol.md)
+- [Transaction protocol V1, for librdkafka](decisions/kafka-transactions-v1.md)
+- [The idempotency key store](decisions/key-store.md)
+- [Partition leadership follows service](decisions/leadership-follows-service.md)
+- [Routing around a failed link](decisions/link-routing.md)
+- [Native client](decisions/native-client.md)
+- [Overload](decisions/overload.md)
+- [An own Raft rather than a library](decisions/own-raft.md)
+- [Transactions inside a partition](decisions/partition-transactions.md)
+- [Placement, failover and metadata distribution](decisions/placement-and-failover.md)
+- [Evidence of a quorum](decisions/quorum-evidence.md)
+- [When to resend](decisions/resends.md)
+- [Rollbacks of the whole cluster](decisions/rollbacks.md)
+- [Security and hostile input](decisions/security.md)
+- [One WAL per node, segments per group](decisions/shared-wal.md)
+- [A slow transaction delays only itself](decisions/slow-transactions.md)
+- [Where the state log lives](decisions/state-log-placement.md)
+- [Modules and state types](decisions/structure.md)
+- [Tagged optional fields](decisions/tagged-fields.md)
+- [The timing model and the cluster version](decisions/timing-model.md)
+- [Why checkouts still waited for earlier transactions](decisions/waiting-for-earlier-transactions.md)
+- [Wire codec](decisions/wire-codec.md)
+
+## Experiments
+
+- [Alternating runs against the previous release](experiments/alternating-runs.md)
+- [The baseline](experiments/baseline.md)
+- [Other traffic, against the previous release](experiments/breadth.md)
+- [CPU per checkout on one machine: what is left is spread evenly](experiments/cache-misses.md)
+- [The checkout's timeline](experiments/checkout-timeline.md)
+- [What the fixes of 0.3.0 cost](experiments/cost-of-the-fixes.md)
+- [Fault isolation on separate machines: results](experiments/fault-isolation-results.md)
+- [Compiler options, for the cold start and for failovers](experiments/jit-compilation.md)
+- [The comparison with Apache Kafka](experiments/kafka-comparison.md)
+- [Differences from Kafka, and stream processors](experiments/kafka-differences.md)
+- [200 brokers](experiments/large-clusters.md)
+- [Where the documents promise less than the brief](experiments/limits-of-the-brief.md)
+- [The optimization loop](experiments/optimization.md)
+- [Packets and hops on separate machines](experiments/packets.md)
+- [What existing log systems do about a commit's outcome](experiments/prior-art.md)
+- [Bugs found by CI and by following the manual](experiments/release-testing.md)
+- [Separate machines](experiments/separate-machines.md)
+- [Single faults on one machine](experiments/single-faults.md)
+- [The soak test](experiments/soak.md)
+- [Trade-offs measured both ways](experiments/trade-offs.md)
+- [The stalls and lesser doubts of release 0.2](experiments/unexplained-stalls.md)

@@ -1,4 +1,0 @@
-# `broker list` omitted the replicas of hidden topics
-
-- **Found by:** an independent tester of the operator's tools.
-- **Account:** see [the common cause](bug-tools-answer-from-filtered-metadata.md).

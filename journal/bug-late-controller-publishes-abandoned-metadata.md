@@ -1,3 +1,0 @@
-# A controller that ran through a restore published abandoned metadata
-
-See [the account of its cause](bug-late-brokers-acknowledge-lost-writes.md).

@@ -1,15 +1,0 @@
-# After `recover`, an unknown broker deleted a partition's newest replica
-
-- **Found by:** reading, as the limit of [an earlier fix](bug-recover-misses-unknown-broker.md).
-- **Showed:** a partition moved to a broker that joined in the lost interval, while a former replica was down. The new broker was down during `recover`, and deleted its replica when it returned. The partition then had no leader for good, and `recover` listed nothing.
-- **Cause:** the outdated replica made the group count as located. Its other voters had deleted their replicas, but ran with the same directories, so they did not count as lost.
-- **Fix:** a partition whose surviving voters are no majority stays unlocated until it has a leader. If a broker returns with a newer log first, the partition continues there. Otherwise the next run of `recover` lists it, since a voter whose node holds another generation of the replica now counts as lost.
-- **Second fix:** once `recover` has continued from the outdated replica, the two logs have diverged under one group id. A broker therefore moves an unplaced replica to `suspect-group-*` if its epoch shows that it missed a recovery or a restore (`LogArchive`).
-  Rejected: keeping it in place, where a later reassignment would mix the logs; and serving it as `__recovered-N`, since running storage cannot move a log to another id.
-- **Cost:** the second run, if that broker is gone. Two unreleased messages carry the generations. The directory occupies its space until the operator deletes it, and is not readable by consumers.
-- **Open:** a reviewer noted that the changed test no longer asks for readable records. `servesUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued` does, and is expected to fail.
-- **Attempt:** a prototype imported the archive on the stopped broker: it linked the segments under a skipped group id, appended a membership with that broker alone, and rewrote the checkpoint. `ReplicaAdopter` then served all its records in the simulator.
-  It was dropped unfinished. The test chose the id, and a broker cannot: another unknown broker may hold or choose the same one, which would mix two logs.
-  A fix needs an id from the metadata leader, and an import into running storage that is checkpointed before the log's first WAL record and happens once despite a crash.
-- **Test:** `MetadataRecoveryTest`: `keepsUnknownBrokersReplicaDespiteAnOutdatedSurvivor`, `secondRunContinuesFromTheOutdatedSurvivor`, and `keepsUnknownBrokersReplicaAfterTheOutdatedSurvivorContinued`, which now counts the records on disk instead of expecting an open replica.
-  `NodeStorageTest.powerLossDuringArchivalLeavesTheLogOrItsArchive`.

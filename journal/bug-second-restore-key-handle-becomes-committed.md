@@ -1,4 +1,0 @@
-# After a second restore, a key handle could change to `COMMITTED`
-
-- **Found by:** an independent reviewer of the fixes.
-- **Account:** see [the first case](bug-aborted-key-handle-becomes-committed.md).

@@ -1,7 +1,0 @@
-# A late manual acknowledgment repeats the records of a transactional Spring container (open)
-
-- **Found by:** an independent reviewer of [the fix for late acknowledgments](bug-spring-unsuperseded-acknowledgment-skips-record.md).
-- **Showed:** a void listener acknowledged 2 s later on another thread, without an outage. After a graceful restart, a record with a pending acknowledgment committed again with `manual`, and every record with `manual_immediate`, in 2 of 2 runs each.
-- **Cause:** as for futures, [with `manual`](bug-spring-future-rewinds-committed-offset.md) and [with `manual_immediate`](bug-spring-manual-immediate-future-commits-no-offset.md).
-- **Fix:** none was built, for lack of time. With `manual`, the wrapper could ignore an acknowledgment whose offset a transaction has committed.
-- **Test:** `ListenerErrorHandlerTest.commitsNoLowerOffsetForALateManualAcknowledgment` and `commitsTheOffsetsOfLateManualImmediateAcknowledgments`, expected to fail.

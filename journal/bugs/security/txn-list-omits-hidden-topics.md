@@ -1,0 +1,4 @@
+# `txn list` omitted the transactions of hidden topics
+
+- **Found by:** an independent tester of the operator's tools.
+- **Account:** see [the common cause](../cluster/tools-answer-from-filtered-metadata.md).

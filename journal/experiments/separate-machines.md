@@ -1,0 +1,216 @@
+# Separate machines
+
+Every node and every load generator has its own virtual machine (AMD EPYC, 4 GiB per core, JDK 25,
+fsync on). Their traffic passes through a user-space tunnel on each machine's own cores. An idle round
+trip takes 2 to 3 ms, and a packet costs each end about 25 µs of CPU. Speeds vary between machines, and
+the hypervisor takes up to 15% of a core.
+
+## First runs
+
+| Commit | Setup | Result |
+|---|---|---|
+| 58e4362 | 3 one-core brokers, 2,000/s | p50 70 ms, p99 719 ms. The tunnel took 37% of each broker, the JIT compiler 20%, and a collection up to 530 ms |
+| 58e4362 | 60 brokers, 40,000/s, 6 load machines | **Failed.** One load machine got a double share, saturated at 7,000/s and never recovered. Its calls returned `UNKNOWN` after 10.06 to 11.2 s, which the check reports as `LATE_ANSWER`. No answer was wrong. G1 paused brokers for 30 to 120 ms |
+| 83a996f | 15 brokers, 10,000/s, G1 | p50 37, p99 99, p99.9 194 ms |
+| 83a996f | the same, ZGC on nodes and load | p50 38, p99 76, p99.9 98 ms |
+
+**Bug:** `InitialRAMPercentage` sets no minimum heap. G1 shrank each heap to 95 MB and then grew it
+inside a pause, touching every page: all 20 nodes paused for 2 to 3 s, and every broker was declared down.
+
+**Wrong guess:** that pings caused most packets. The kernel's TCP counters include the tunnel's own
+segments, which doubles them. A request costs three packets: itself, its response, and a delayed
+acknowledgement, because each of the 39,000 connections is used only three times a second.
+
+## Listeners accepted one connection per iteration
+
+With 4,650 producers opening at once, one controller never became reachable. With 1,240, one broker
+of 40 stayed unreachable for the whole run: 70,428 calls returned `UNKNOWN` after the warm-up. Both had
+overflowed their accept queue (201,144 and 88,285 times) while their loops were under 25% busy.
+
+Netty's epoll listener compares the accepted descriptor with the number of bytes that it "attempted to
+read", and so stopped after every accept, whatever `maxMessagesPerRead` said. A paced loop took about
+1,000 connections a second. Once the queue of 4,096 held more than the clients' timeout of 3 s, every
+accepted connection had already been abandoned, and its replacement joined the end of the queue.
+`respectMaybeMoreData(false)` fixes it; the test is `acceptsManyConnectionsInOneIteration`. Afterwards
+6,000 producers opened in about 20 s.
+
+## 200 brokers (T7): missed
+
+One run of 09b0bad: 5 controllers of 8 cores, 200 brokers of 2 cores, 68 load machines, 20,000
+partitions, 6,000 producers with 1.2 million connections, and a ramp to 100,000/s. It **failed** its
+check with late answers, stalled readers and unresolved outcomes, and had no wrong answer.
+
+| Arrivals/s | Commits/s | State |
+|---|---|---|
+| 17,500 | 16,400 | connections still opening, JVMs cold |
+| 44,000 | 37,000 | each controller at about 115,000 TCP segments/s each way, half of them the tunnel's |
+| 70,000 | 53,000 | the same segment rate; ICMP p99 above 100 ms |
+| 100,000 | 5,000 to 16,000 | thousands of retransmissions a second, elections, reconnects |
+
+**The controllers' packet rate is the limit**, about 58,000 a second each way on these machines. They
+used 3.7 of 8 cores, and no event loop exceeded 85%. By arithmetic, each one receives 15,000 packets/s
+for its announcements to 6,000 producers, 20,000 for its pushes, and 2 per commit. That leaves 11,500
+commits/s each, or 57,000 in all, close to the 53,000 that the run reached. The commit relay
+([decisions/commit-relay.md](../decisions/commit-relay.md)) removes the last two terms, but its threshold was then 16,000
+commits/s per shard, so it never started. The threshold now counts producers too. [A second run](#200-brokers-with-the-relay-t7-missed) used it.
+
+**Bug:** each election made the producers open a third connection to a controller. `max.connections` was
+50,000 but the descriptor limit 20,000, so the next file that a controller opened halted it, and all
+five did. Clients now get at most 3/4 of the limit, and all accepted sockets 7/8.
+
+The machines' network opens its links on demand above 256 machines, which can add seconds; this run had 297.
+
+## Shard count and leader placement
+
+5 controllers and 3 brokers of 2 cores, 1,000/s on 50 partitions (the headline rate per partition), 4d44918.
+The four clusters ran at the same time on different machines, whose idle p50 ranged from 15 to 34 ms, so
+only large differences count. The failures are the storm and a random controller killed or paused every
+10 s, for 100 s with each of two seeds. Concentration was an experiment: `Election.getRank` ignored the group id.
+
+| Shards | Storm p50 / p99 / p99.9 | Failures p99 | Failures p99.9 | Elections | Server CPU in the storm |
+|---|---|---|---|---|---|
+| 1 | 365 / 466 / 608 ms | 1,333 and 1,231 ms | 1,710 and 2,022 ms | 5 and 3 | 1,654 µs |
+| 5 on one node | 360 / 452 / 562 ms | 866 and 1,057 ms | 1,609 and 1,875 ms | 13 and 12 | 1,762 µs |
+| **5, spread** | 374 / 465 / 513 ms | 1,552 and 1,403 ms | 1,747 and 1,785 ms | 15 and 12 | 2,130 µs |
+| 15, spread | 357 / 445 / 548 ms | 1,527 and 1,573 ms | 1,779 and 1,939 ms | 44 and 44 | 2,256 µs |
+
+Stalls make no difference, since any majority commits. Concentration lowers the p99 under failures by 0.1
+to 0.7 s, because most failures then hit no leader, and leaves the p99.9 as it is. But one node would receive
+every commit: 80,000 packets/s at 40,000 commits/s, above the limit found above. Five spread shards stay the
+default; `state.shard.count=1` suits a cluster below about 10,000/s. Fifteen gain nothing.
+
+## Replication peers per broker
+
+15 brokers of 2 cores, 10,000/s with the Zipf stock key, 4d44918, on two sets of machines with similar
+round trips. The experiment drew each follower at random from its rack. One run per row.
+
+| | **Cells, 2 peers** | Random, 10 peers |
+|---|---|---|
+| p50 / p99 | 49 / 143 ms | 66 / 146 ms |
+| p50 of the two later runs | 44 and 54 ms | 95 and 75 ms |
+| Server CPU per checkout, three runs | 878, 926, 888 µs | 917, 1,022, 962 µs |
+| TCP segments received per broker, median and busiest | 17,800 and 22,400/s | 22,900 and 27,000/s |
+| Broker CPU, median and busiest | 1.23 and 1.37 cores | 1.33 and 1.39 cores |
+| Longest checkout after a kill, and a pause | 551 and 1,483 ms | 756 and 1,444 ms |
+| Healthy again after a disk wipe | 8.7 s | 14.3 s |
+
+More peers neither lowered the busiest broker's load nor shortened a rebuild of this size (under 400 MB), so
+cells stay. A rebuild that is limited by its sources' bandwidth would favour more peers, and was not measured.
+
+## Collector and pacing on dedicated machines
+
+15 brokers, 10,000/s, 09b0bad, the same machines, one run each. An ICMP round trip from the load machines to
+the servers had a p50 of 2.8 ms and a p99 of 14 to 17 ms meanwhile.
+
+| Variant | p50 | p99 | p99.9 | Server CPU |
+|---|---|---|---|---|
+| Defaults: G1, pacing up to 10 ms | 48 ms | 89 ms | 118 ms | 909 µs |
+| Pacing up to 1 ms | 41 ms | 77 ms | 96 ms | 933 µs |
+| ZGC on the nodes | 42 ms | 89 ms | 135 ms | 947 µs |
+
+These differences are within those between runs, so the defaults stay.
+
+## 60 brokers: T6 and the fault profiles
+
+bc52e2c, 5 controllers of 8 cores, 60 brokers of 2 cores, and load machines of 4 cores (18 for T6, T15 and Kafka,
+13 on a second set of machines for the faults). Every run passed its check. Each load machine ran:
+
+```sh
+bin/verdict bench --workload workloads/NAME --bootstrap-server BROKERS --processes 1 --threads 2 \
+  --agent-count N --agent-index I --leader-address LEADER:9900 \
+  --set consumers=N --set rate=0s:2000,20s:40000 --set warmup=32s --set duration=SECONDS
+```
+
+A cluster's first run had a ramp of 45 s and a warm-up of 75 s.
+
+| Target | Runs | Result | Met |
+|---|---|---|---|
+| T6 latency | 3 of 50 s | 40,000/s; p50 105, 89, 81 ms; p99 253, 195, 183 ms; p99.9 325, 286, 273 ms; 609 to 645 µs of server CPU | **no** |
+| T6 peak | 3 of 20 s | closed loop, 16 in flight per producer: 65,311, 71,074 and 73,430/s, p99 1,510, 533 and 559 ms; 26 times Kafka's best or more | yes |
+| T8 storm | 1 of 300 s | no election; p50 432, p99 624, p99.9 712 ms | yes |
+| T9 elections | 1 of 60 s | 120 elections; p99 909 ms; no `UNKNOWN` | yes |
+| T10 failures | 1 of 100 s | p99 2,677, p99.9 3,301 ms; no `UNKNOWN` | **p99 no** |
+| T11 leader failure | 1 of 100 s | shard leader: kill 939, pause 1,548 ms; partition leader: kill 8,934, pause 1,890 ms | **no** |
+| T11 with the relay threshold per controller, 1 ms pacing and no poll interval | 1 of 92 s | shard leader: 747 and 1,711 ms; partition leader: 878 and 1,458 ms | **one of four** |
+| T12 handover | 3 in 1 run | 60,129 pending calls, the rest refused and retried; the last answer 573 ms and the last new leader 711 ms after its end | yes |
+| T13 hanging | 1 | readers released after 0.30 s (killed), 2.04 s (paused), 0.52 s (replaced), 9.98 s (alive, timeout 10 s) | yes |
+| T14 quorum loss | 1 | first refusal after 1.48 s, longest refusal 33 ms; 59,757 pending calls answered 1.35 s after a majority served | **1 ms no** |
+| T15 overload | 1 of 20 s | 200,000/s offered, 175,109/s committed; p50 9.4 s, 13,947 `UNKNOWN`, 218,166 refusals; memory of the nodes flat | **throughput only** |
+
+Apache Kafka 4.4.0 ran `checkout-serial` on the T6 machines with `benchmarks/kafka/server.properties` and a 3 GiB heap,
+once per cell for 20 s. Its rate was still rising, after 80 to 190 s of load, and more producers might raise it further.
+
+| Kafka | 600 producers | 1,800 producers |
+|---|---|---|
+| without fsync | 1,625/s, p99 1.0 s | 2,469/s, p99 3.1 s |
+| with fsync | 675/s, p99 3.4 s | 766/s, p99 17 s |
+
+### The misses
+
+- **T6.** A checkout waits for about six round trips, for the slowest of three brokers, and for earlier transactions in
+  its partitions. One ICMP round trip under this load had a p50 of 3 ms and a p99 of 21 ms, G1 paused each node for 15 to
+  40 ms now and then, and no event loop was more than half busy. The same load per broker gave p50 48 and p99 89 ms on
+  15 brokers. The rest of the difference was not isolated; the controllers are at 55% of their packet limit.
+- **Wrong guess:** that pacing mistook the hypervisor's stolen time for contention. With a limit of 1 ms instead of 30 ms,
+  and no consumer poll interval, p50 was 88 and p99 201 ms, at 722 µs of CPU. The change was dropped.
+- **T10.** Every second with a p99 above 2.4 s lay at a broker's pause. The cause within that was not measured.
+- **T11.** The 8.9 s were not the broker's: two earlier failovers had left three shards on one controller, which reached
+  124,000 segments/s while no single shard reached the relay threshold. The threshold now applies to the controller. The
+  remaining figures include the 100 to 300 ms that a checkout takes here without a fault.
+- **T14.** The longest of 761,148 refusals is wall time on a machine with collections and stolen time; their
+  distribution was not recorded.
+- **T15.** Consumers fell 4 million records behind, and admitted calls waited for seconds instead of being refused. The run
+  also shows that the closed-loop peak was limited by its 9,600 calls in flight, not by the cluster.
+
+### The largest cluster
+
+Five controllers served 60 brokers and 600 producers at 175,000 commits/s through the relay, at 3.8 of 8 cores and with
+the busiest event loop at 72%; the brokers' machines were saturated first. With 200 brokers and 6,000 producers they
+stopped at 53,000/s without the relay. The next section has that size with the relay.
+
+## 200 brokers with the relay (T7): missed
+
+One run of d8895b2 on 255 machines: 5 controllers of 8 cores, 188 brokers of 2 cores and 12 of 4, and 50 load
+machines of 4 cores (8 for the leader) with two processes each. It had 20,001 partitions, 6,000 producers and 100
+consumers. These differed from the defaults: one event loop per broker, `retry.timeout=2s`, 2 GiB initial heaps for
+the load, and the 12 busiest stock partitions were reassigned to the larger brokers, since the busiest takes 7% of
+that topic. Each step lasted 15 s after a ramp of 4 s, so the JVMs were barely warm. Latencies are the medians of
+the seconds' percentiles.
+
+| Arrivals/s | Commits/s | Failed/s | p50 | p99 |
+|---|---|---|---|---|
+| 50,000, with connections still opening | 49,500 | 0 | 311 ms | 819 ms |
+| **100,000** | **99,700** | under 1 | **436 ms** | **1,262 ms** |
+| 150,000 | 110,900 | 38,900 | 2.3 s | infinite |
+| 200,000 | 146,200 | 51,900 | 1.9 s | infinite |
+| 260,000 | 135,700 | 121,600 | 20 s | infinite |
+| 320,000 | 119,200 | 200,500 | infinite | infinite |
+| 400,000 | 106,900 | 280,700 | infinite | infinite |
+
+The run **failed** its check, so these figures do not count as a result. Of 15.1 million commits, none was wrong, lost or
+delivered late, and every outcome was resolved. But 52 calls returned after more than 10 s, the longest after 11.2 s.
+The five that the report lists came from one load process, between 71 and 82 s, whose 60 producers shared an event loop
+that `bench` supplies. Its machine lost up to 0.7 cores to the hypervisor then. Why the loop was late was not measured.
+[The overload journal](../decisions/overload.md#late-calls-on-a-supplied-loop) has the likely cause and its fix.
+
+Unlike the first run, this one did not collapse. There was no election and no broker was declared down. The producers
+refused the excess, and every call had returned 4 s after the load ended. But throughput fell by a quarter from its peak.
+
+| Per machine, median / busiest | At 100,000/s | At 200,000/s offered |
+|---|---|---|
+| Controller: packets received | 30,200 / 31,500 | 28,700 / 30,200 |
+| Controller: cores of the tunnel; of the node; of its busiest thread | 0.71 / 0.86; 2.0 / 2.4; 0.51 / 0.65 | 0.75 / 0.83; 2.3 / 2.7; 0.54 / 0.73 |
+| 2-core broker: packets received; busy cores | 6,100 / 7,900; 1.2 / 1.4 | 7,500 / 10,300; 1.2 / 1.4 |
+| Leader of the busiest partition: packets received; busy cores | 24,300; 2.3 | 34,100; 2.3 |
+| Load machine: packets sent; cores of the tunnel | 18,600 / 21,700; 0.55 / 0.67 | 28,700 / 32,000; 0.69 / 0.79 |
+
+**The controllers' network is still the most likely limit.** A machine's tunnel was never seen to use more than one
+core. At the step to 150,000/s it reached 1.0 on the controller that also led the metadata log, which then retransmitted
+up to 5,700 segments a second; that is when the late calls began. The relay does keep the packet rate flat, but at
+about 30,000 a second already at 50,000 commits/s. That floor presumably comes from 6,000 producers' quorum polls and
+from the paced traffic of 200 brokers, and was not broken down. No event loop averaged over 76%, so at the later steps
+the producers' admission limit may have held the rate below the cluster's capacity.
+
+**Wrong guess:** that a rehearsal at 6% of the size would predict the rate. 12 brokers, 360 producers and 3 controllers
+of 2 cores, with every commit relayed, passed their check at up to 22,000/s, and had a p99 of 70 to 90 ms at 6,000/s.
+That scales to 367,000/s and 100,000/s. It had a sixteenth of the controllers' connections.
