@@ -4,27 +4,26 @@ import { setTimeout as sleep } from "node:timers/promises";
 async function postCommit(nodeUrl, body) {
   const cancellation = new AbortController();
   const timer = setTimeout(() => cancellation.abort(), 3000);
-  let response;
+  let result;
   try {
-    response = await fetch(`${nodeUrl}/v1/commit`, {
+    const response = await fetch(`${nodeUrl}/v1/commit`, {
       method: "POST",
       headers: { "Content-Type": "application/json" },
       body: JSON.stringify(body),
       signal: cancellation.signal,
     });
-    if ([200, 202, 409].includes(response.status)) {
-      return await response.json();
-    }
+    result = await response.json();
   } catch (error) {
     // The order may have committed before the connection failed.
     return { outcome: "UNKNOWN", detail: error.message };
   } finally {
     clearTimeout(timer);
   }
-  if ([400, 413].includes(response.status)) {
-    throw new Error(`The request is malformed: ${response.status} ${await response.text()}`);
+  // A proxy may send any status, so only the node's JSON fields count.
+  if (result?.malformed === true) {
+    throw new Error(`The request is malformed: ${result.message}`);
   }
-  return { outcome: "UNKNOWN", detail: `A proxy answered with status ${response.status}` };
+  return result?.outcome ? result : { outcome: "UNKNOWN", detail: JSON.stringify(result) };
 }
 
 /** Returns COMMITTED, ABORTED or UNKNOWN in `outcome`. The key makes every repetition safe. */

@@ -17,10 +17,12 @@ def post_commit(node_url, body):
         with urllib.request.urlopen(request, timeout=3) as response:
             return json.load(response)
     except urllib.error.HTTPError as error:
-        if error.code == 409:
-            return json.load(error)
-        if error.code in (400, 413):
-            raise ValueError(f"The request is malformed: {error.code} {error.read().decode()}") from error
+        # A proxy may send any status, so only the node's JSON fields count.
+        result = json.load(error)
+        if isinstance(result, dict) and result.get("malformed") is True:
+            raise ValueError(f"The request is malformed: {result['message']}") from error
+        if isinstance(result, dict) and result.get("outcome") == "ABORTED":
+            return result
         raise
 
 
@@ -30,7 +32,7 @@ def commit_records(node_urls, key, records, timeout_seconds=30):
     for node_url in itertools.cycle(node_urls):
         try:
             result = post_commit(node_url, {"key": key, "records": records})
-        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+        except (OSError, http.client.HTTPException, json.JSONDecodeError, UnicodeDecodeError) as error:
             # The order may have committed before the connection or a proxy failed.
             result = {"outcome": "UNKNOWN", "detail": str(error)}
         if result["outcome"] != "UNKNOWN" or time.monotonic() > deadline:

@@ -164,11 +164,38 @@ class HttpIT {
         .contains("belongs to cluster");
     assertThat(readStatusLine("POST /v1/resolve", "localhost\r\nContent-Length: 9000"))
         .contains("413");
-    assertThat(readStatusLine("GET /" + "x".repeat(5_000), "localhost")).contains("400");
+    assertThat(readStatusLine("GET /" + "x".repeat(5_000), "localhost")).contains("414");
     assertThat(readStatusLine("GET /v1/lookup?key=ü", "localhost")).contains("400");
     assertThat(readStatusLine("GET /v1/lookup?key=a", "other.example")).contains("403");
     assertThat(readStatusLine("GET /v1/lookup?key=a", "Support.example:80")).contains("200");
     assertThat(controller.lookupKey("intact").getField("outcome")).isEqualTo("NOT_FOUND");
+  }
+
+  @Test
+  void servesHeadAndNamesTheAllowedMethods() throws Exception {
+    await().until(() -> exchangeRequest("HEAD /ready", "localhost").startsWith("HTTP/1.1 200"));
+    assertThat(exchangeRequest("HEAD /ready", "localhost")).endsWith("\r\n\r\n");
+    assertThat(exchangeRequest("POST /ready", "localhost")).contains("405", "Allow: GET, HEAD");
+    assertThat(exchangeRequest("GET /v1/commit", "localhost"))
+        .contains("405", "Allow: POST")
+        .doesNotContain("malformed");
+    assertThat(readStatusLine("POST /v1/commit/", "localhost")).contains("404");
+  }
+
+  @Test
+  void commitsOncePerIdempotencyKeyHeader() throws Exception {
+    String records = "\"records\": [{\"topic\": \"orders\", \"value\": \"paid\"}]}";
+    HttpProbe keyed = broker.withHeader("Idempotency-Key", "\"in-header\"");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> keyed.postCommit("{" + records).statusCode() == 200);
+
+    assertThat(broker.postCommit("{\"key\": \"in-header\", " + records).getField("duplicate"))
+        .isEqualTo("true");
+    HttpProbe.Reply conflict = keyed.postCommit("{\"key\": \"in-body\", " + records);
+    assertThat(conflict.statusCode()).isEqualTo(202);
+    assertThat(conflict.getField("reason")).isEqualTo("INVALID_REQUEST");
+    assertThat(broker.lookupKey("in-body").getField("outcome")).isEqualTo("NOT_FOUND");
   }
 
   /** Replacing the invalid byte would name another key, and report this one as closed. */
@@ -333,6 +360,11 @@ class HttpIT {
   /** Sends the broker a request that the JDK's client would refuse to send. */
   private static String readStatusLine(String requestLine, String hostAndHeaders)
       throws IOException {
+    return exchangeRequest(requestLine, hostAndHeaders).lines().findFirst().orElseThrow();
+  }
+
+  private static String exchangeRequest(String requestLine, String hostAndHeaders)
+      throws IOException {
     Address address = Objects.requireNonNull(cluster.processes().getNode(2).readHttpListener());
     try (Socket socket = new Socket(address.host(), address.port())) {
       socket
@@ -343,10 +375,7 @@ class HttpIT {
                       + hostAndHeaders
                       + "\r\n\r\n")
                   .getBytes(StandardCharsets.UTF_8));
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .findFirst()
-          .orElseThrow();
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

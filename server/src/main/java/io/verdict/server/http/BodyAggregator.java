@@ -2,10 +2,14 @@ package io.verdict.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.FullHttpMessage;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one connection's request bodies, within a memory budget that all connections share. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write ends the connection.
 final class BodyAggregator extends HttpObjectAggregator {
   static final int MAX_COMMIT_BODY_BYTES = 8 << 20;
 
@@ -41,15 +46,36 @@ final class BodyAggregator extends HttpObjectAggregator {
 
   @Override
   protected boolean isContentLengthInvalid(HttpMessage start, int maxContentLength) {
-    return super.isContentLengthInvalid(start, maxBodyBytes);
+    return start.decoderResult().isSuccess() && super.isContentLengthInvalid(start, maxBodyBytes);
   }
 
   @Override
-  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized)
-      throws Exception {
+  protected @Nullable Object newContinueResponse(
+      HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
+    return HttpUtil.is100ContinueExpected(start) && isContentLengthInvalid(start, maxContentLength)
+        ? refuseOversizedBody((HttpRequest) start)
+        : super.newContinueResponse(start, maxContentLength, pipeline);
+  }
+
+  @Override
+  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+    FullHttpResponse response = refuseOversizedBody((HttpRequest) oversized);
+    // A body of known length is discarded, so that its sender gets to read the response.
+    HttpUtil.setKeepAlive(response, !(oversized instanceof FullHttpMessage));
+    context.writeAndFlush(response);
+  }
+
+  private FullHttpResponse refuseOversizedBody(HttpRequest request) {
     body = null;
     takeReservation().releaseMemory();
-    super.handleOversizedMessage(context, oversized);
+    HttpError error =
+        new HttpError(413, "LIMIT_EXCEEDED", "The body exceeds " + maxBodyBytes + " bytes");
+    if (maxBodyBytes == MAX_COMMIT_BODY_BYTES) {
+      error = error.markMalformed();
+    } else if (RequestTargets.mayBeCommit(request)) {
+      error = HttpError.createUnknownPath();
+    }
+    return error.toResponse().toNettyResponse();
   }
 
   @Override
@@ -70,8 +96,11 @@ final class BodyAggregator extends HttpObjectAggregator {
       if (isRequestPending.getAsBoolean() || !context.channel().isWritable()) {
         throw new IOException("The client pipelines requests");
       }
+      RequestTargets.convertToOriginForm(request);
       maxBodyBytes =
-          request.uri().startsWith(Request.COMMIT_PATH) ? MAX_COMMIT_BODY_BYTES : SMALL_BODY_BYTES;
+          RequestTargets.getPath(request.uri()).equals(RequestTargets.COMMIT_PATH)
+              ? MAX_COMMIT_BODY_BYTES
+              : SMALL_BODY_BYTES;
       receivedBytes = 0;
       body = new ByteArrayOutputStream();
       super.channelRead(context, ReferenceCountUtil.retain(request));

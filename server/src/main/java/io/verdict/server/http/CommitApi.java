@@ -3,6 +3,8 @@ package io.verdict.server.http;
 import io.verdict.client.Outcome;
 import io.verdict.client.VerdictProducer;
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.metadata.ClusterMetadata;
+import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.KeyHandle;
@@ -119,11 +121,16 @@ final class CommitApi {
             .thenApply(unused -> principal);
   }
 
-  private static CommitRequest parseCommit(Request request) {
+  static CommitRequest parseCommit(Request request) {
+    if (request.hasEncodedBody() || !request.body().hasRemaining()) {
+      // An intermediary may have compressed or dropped the body of this copy only.
+      throw HttpError.fromErrorCode(
+          ErrorCode.INVALID_REQUEST, "The body is missing, or has an unsupported encoding");
+    }
     CommitRequest commit;
     try {
-      commit = request.parseJsonBody(CommitRequest::parseBody);
-    } catch (IllegalArgumentException | HttpError defect) {
+      commit = request.parseJsonBody(parser -> CommitRequest.parseBody(parser, request.headers()));
+    } catch (IllegalArgumentException defect) {
       throw HttpError.fromFailure(defect).markMalformed();
     }
     if (!request
@@ -137,6 +144,7 @@ final class CommitApi {
 
   private CompletableFuture<Void> authorizeCommit(String principal, CommitRequest commit) {
     return CompletableFuture.allOf(
+        commit.hasKeyField() ? CompletableFuture.completedFuture(null) : requireHeaderSupport(),
         access.authorizeRequest(
             principal, Operation.WRITE, ResourceType.IDEMPOTENCY_KEY, commit.key()),
         access.authorizeRequest(
@@ -147,6 +155,18 @@ final class CommitApi {
                 .map(ProducerRecord::topic)
                 .distinct()
                 .toArray(String[]::new)));
+  }
+
+  /** A node of an earlier release would answer a retry that lacks the field with status 400. */
+  private CompletableFuture<Void> requireHeaderSupport() {
+    return node.queryMetadata(ClusterMetadata::getClusterVersion)
+        .thenAccept(
+            clusterVersion -> {
+              if (clusterVersion < Versions.V4) {
+                throw HttpError.createUnavailable(
+                    "A request without the field 'key' needs cluster version " + Versions.V4);
+              }
+            });
   }
 
   private CompletableFuture<Response> startCommit(

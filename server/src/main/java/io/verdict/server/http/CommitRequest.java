@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.verdict.protocol.transaction.Limits;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,9 +21,16 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code POST /v1/commit}. Nothing is coerced, so no value is stored altered. */
+/**
+ * The input of {@code POST /v1/commit}. Nothing is coerced, so no value is stored altered.
+ *
+ * @param hasKeyField false if only the {@code Idempotency-Key} header names the key
+ */
 record CommitRequest(
-    String key, @Nullable Instant keyCreationTime, List<ProducerRecord<byte[], byte[]>> records) {
+    String key,
+    boolean hasKeyField,
+    @Nullable Instant keyCreationTime,
+    List<ProducerRecord<byte[], byte[]>> records) {
   private static final Set<String> FIELDS = Set.of("key", OutcomeApi.CREATION_TIME, "records");
   private static final Set<String> RECORD_FIELDS =
       Set.of(
@@ -47,8 +55,9 @@ record CommitRequest(
    * Converts a body while reading it, because a tree of it could take 50 times its size.
    *
    * @throws IllegalArgumentException that names the invalid field
+   * @throws HttpError if the body is valid, but the key is missing or ambiguous
    */
-  static CommitRequest parseBody(JsonParser parser) throws IOException {
+  static CommitRequest parseBody(JsonParser parser, HttpHeaders headers) throws IOException {
     parser.nextToken();
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     JsonNode body =
@@ -67,13 +76,16 @@ record CommitRequest(
     if (parser.nextToken() != null) {
       throw new IllegalArgumentException("The body is not valid JSON: text follows the object");
     }
-    String key = requireText(body, "key");
-    Limits.checkKey("key", key);
+    String bodyKey = findText(body, "key");
+    if (bodyKey != null) {
+      Limits.checkKey("key", bodyKey);
+    }
     if (records.isEmpty()) {
       throw new IllegalArgumentException("'records' must be an array of one or more records");
     }
+    Instant creationTime = OutcomeApi.parseCreationTime(findText(body, OutcomeApi.CREATION_TIME));
     return new CommitRequest(
-        key, OutcomeApi.parseCreationTime(findText(body, OutcomeApi.CREATION_TIME)), records);
+        IdempotencyKeyHeader.selectKey(headers, bodyKey), bodyKey != null, creationTime, records);
   }
 
   private static ProducerRecord<byte[], byte[]> parseRecord(JsonParser parser) throws IOException {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The responses of {@code POST /v1/commit}. An error status reads as a failure, so it is given only
- * if no copy of the request can have committed: the key is closed, or the request is malformed.
+ * if no copy of the request can have committed: the key is closed, or the body is malformed.
  */
 final class CommitResponses {
   private record CommittedBody(

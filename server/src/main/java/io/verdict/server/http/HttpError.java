@@ -18,7 +18,7 @@ final class HttpError extends RuntimeException {
   private final String code;
   private final boolean isMalformed;
 
-  private record Body(String error, @Nullable String message) {}
+  private record Body(String error, @Nullable String message, @Nullable Boolean malformed) {}
 
   HttpError(int statusCode, String code, @Nullable String message) {
     this(statusCode, code, message, /* isMalformed= */ false);
@@ -33,6 +33,10 @@ final class HttpError extends RuntimeException {
 
   static HttpError createUnavailable(String message) {
     return new HttpError(503, "UNAVAILABLE", message);
+  }
+
+  static HttpError createUnknownPath() {
+    return new HttpError(404, "UNKNOWN_PATH", "No such path; see /openapi.yaml");
   }
 
   static HttpError fromErrorCode(ErrorCode error, @Nullable String message) {
@@ -72,7 +76,10 @@ final class HttpError extends RuntimeException {
         : createUnavailable("The node cannot open its client: " + error.getMessage());
   }
 
-  /** Returns this error as one that follows from the request's bytes alone. */
+  /**
+   * Returns this error as one that every copy of a commit gets. It must follow from the body and
+   * its media type alone, because an intermediary may change the rest of a request.
+   */
   HttpError markMalformed() {
     return new HttpError(statusCode, code, getMessage(), /* isMalformed= */ true);
   }
@@ -86,6 +93,6 @@ final class HttpError extends RuntimeException {
   }
 
   Response toResponse() {
-    return Response.createJson(statusCode, new Body(code, getMessage()));
+    return Response.createJson(statusCode, new Body(code, getMessage(), isMalformed ? true : null));
   }
 }

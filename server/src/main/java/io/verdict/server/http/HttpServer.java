@@ -17,6 +17,8 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.verdict.protocol.ErrorCode;
@@ -43,6 +45,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   private static final int PROCESSORS_PER_THREAD = 4;
 
   private static final int MAX_PENDING_QUERIES = 256;
+
+  /** What Netty's decoder substitutes if it fails in the request line. */
+  private static final String UNDECODED_TARGET = "/bad-request";
 
   /** The time to send a request and receive its response, which also ends idle connections. */
   private static final long EXCHANGE_TIMEOUT_SECONDS = 30;
@@ -103,7 +108,9 @@ public final class HttpServer extends ChannelInitializer<Channel> {
   protected void initChannel(Channel channel) {
     ExchangeHandler exchange = new ExchangeHandler();
     if (authenticator != null) {
-      channel.pipeline().addLast(new SslHandler(authenticator.getTls().createServerEngine()));
+      SslHandler tls = new SslHandler(authenticator.getTls().createServerEngine());
+      tls.setHandshakeTimeout(EXCHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      channel.pipeline().addLast(tls);
     }
     channel
         .pipeline()
@@ -135,6 +142,22 @@ public final class HttpServer extends ChannelInitializer<Channel> {
         .whenComplete((response, failure) -> requestPermits.release());
   }
 
+  /** An intermediary may have damaged or enlarged this copy of a request, and no other. */
+  private static Response describeDecoderFailure(FullHttpRequest message) {
+    Throwable cause = message.decoderResult().cause();
+    if (cause instanceof TooLongHttpLineException && message.uri().equals(UNDECODED_TARGET)) {
+      return new HttpError(414, "LIMIT_EXCEEDED", "The request line exceeds 4 KiB").toResponse();
+    }
+    HttpError error =
+        cause instanceof TooLongHttpHeaderException
+            ? new HttpError(431, "LIMIT_EXCEEDED", "The headers exceed 8 KiB")
+            : HttpError.fromErrorCode(
+                ErrorCode.INVALID_REQUEST, "The request line, a header or a chunk is malformed");
+    return RequestTargets.mayBeCommit(message) || message.uri().equals(UNDECODED_TARGET)
+        ? CommitResponses.describeError(error, null)
+        : error.toResponse();
+  }
+
   /** Serves the requests of one connection, one at a time. */
   private final class ExchangeHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private Future<?> timeout = CompletableFuture.completedFuture(null);
@@ -160,17 +183,11 @@ public final class HttpServer extends ChannelInitializer<Channel> {
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
       if (message.decoderResult().cause()
           instanceof LimitedHeadersFactory.TooManyFieldsException excess) {
-        // Status 400 would deny that a node without this limit has committed the request.
         throw excess;
       }
       requestPending = true;
       if (message.decoderResult().isFailure()) {
-        FullHttpResponse response =
-            HttpError.fromErrorCode(
-                    ErrorCode.INVALID_REQUEST,
-                    "The request line or a header is malformed or too long")
-                .toResponse()
-                .toNettyResponse();
+        FullHttpResponse response = describeDecoderFailure(message).toNettyResponse();
         HttpUtil.setKeepAlive(response, false);
         context.writeAndFlush(response);
         return;

@@ -36,8 +36,6 @@ record Request(
     BodyBudget.Reservation memory,
     @Nullable SSLSession tlsSession,
     Executor executor) {
-  static final String COMMIT_PATH = "/v1/commit";
-
   private static final Pattern JSON_TYPE = Pattern.compile("(?i)application/json\\s*(;.*)?");
   private static final int MAX_PARAMETER_COUNT = 16;
   private static final String INVALID_ENCODING = "The query and the body must be UTF-8";
@@ -48,11 +46,17 @@ record Request(
   }
 
   String getPath() {
-    return new QueryStringDecoder(uri).rawPath();
+    return RequestTargets.getPath(uri);
   }
 
   boolean isCommit() {
-    return getPath().equals(COMMIT_PATH);
+    return method.equals("POST") && getPath().equals(RequestTargets.COMMIT_PATH);
+  }
+
+  /** Returns whether the body has a content coding, or a transfer coding other than chunks. */
+  boolean hasEncodedBody() {
+    return !headers.getAll("Content-Encoding").stream().allMatch("identity"::equalsIgnoreCase)
+        || !headers.getAll("Transfer-Encoding").stream().allMatch("chunked"::equalsIgnoreCase);
   }
 
   /** Returns the only value of a required query parameter. */
@@ -99,7 +103,8 @@ record Request(
   <T> T parseJsonBody(BodyParser<T> bodyParser) {
     // A browser sends this type to another site only after a preflight, which is never granted.
     if (!JSON_TYPE.matcher(headers.get("Content-Type", "")).matches()) {
-      throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json");
+      throw new HttpError(415, "UNSUPPORTED_MEDIA_TYPE", "Content-Type must be application/json")
+          .markMalformed();
     }
     try (JsonParser parser =
         Response.JSON.createParser(

@@ -16,9 +16,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 
 /** A complete response. */
-record Response(int statusCode, String contentType, String body) {
+record Response(int statusCode, String contentType, String body, Map<String, String> headers) {
   static final String JSON_TYPE = "application/json";
   static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -33,6 +34,10 @@ record Response(int statusCode, String contentType, String body) {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+  Response(int statusCode, String contentType, String body) {
+    this(statusCode, contentType, body, Map.of());
+  }
 
   static Response createJson(int statusCode, Object value) {
     try {
@@ -53,6 +58,10 @@ record Response(int statusCode, String contentType, String body) {
     }
   }
 
+  Response withHeaders(Map<String, String> newHeaders) {
+    return new Response(statusCode, contentType, body, newHeaders);
+  }
+
   FullHttpResponse toNettyResponse() {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
@@ -67,6 +76,7 @@ record Response(int statusCode, String contentType, String body) {
         .set("Content-Security-Policy", CONTENT_SECURITY_POLICY)
         .set("Cross-Origin-Resource-Policy", "same-origin")
         .set("X-Content-Type-Options", "nosniff");
+    headers.forEach(response.headers()::set);
     if (statusCode == 401) {
       response.headers().set("WWW-Authenticate", "Basic realm=\"Verdict\", charset=\"UTF-8\"");
     }

@@ -9,8 +9,11 @@ import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.security.MetadataFilter;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Maps each path to its handler and the permission that it needs. */
@@ -20,6 +23,11 @@ final class Router {
   private final Supplier<VerdictAdmin> admin;
   private final CommitApi commits;
   private final HealthMonitor health;
+
+  /** The handlers of the paths that need a principal, apart from commits. */
+  private final Map<String, BiFunction<Request, String, CompletableFuture<Response>>> handlers =
+      new HashMap<>();
+
   private final Map<String, Response> resources =
       Map.of(
           "/",
@@ -42,16 +50,23 @@ final class Router {
     this.access = access;
     health = new HealthMonitor(admin);
     node.runIfController(health::startLogging);
+    registerHandlers();
   }
 
   CompletableFuture<Response> routeRequest(Request request) {
     String path = request.getPath();
-    String expectedMethod =
-        path.equals("/v1/resolve") || path.equals(Request.COMMIT_PATH) ? "POST" : "GET";
-    if (!request.method().equals(expectedMethod)) {
-      throw new HttpError(
-              405, "METHOD_NOT_ALLOWED", "This path accepts " + expectedMethod + " only")
-          .markMalformed();
+    var handler = handlers.get(path);
+    if (handler == null
+        && !List.of("/health", "/ready", RequestTargets.COMMIT_PATH).contains(path)) {
+      throw HttpError.createUnknownPath();
+    }
+    List<String> allowedMethods = RequestTargets.getAllowedMethods(path);
+    if (!allowedMethods.contains(request.method())) {
+      String methods = String.join(", ", allowedMethods);
+      return CompletableFuture.completedFuture(
+          new HttpError(405, "METHOD_NOT_ALLOWED", "This path accepts " + methods + " only")
+              .toResponse()
+              .withHeaders(Map.of("Allow", methods)));
     }
     // Probes carry no credentials, and learn nothing but the status.
     if (path.equals("/health")) {
@@ -60,39 +75,49 @@ final class Router {
       return checkReadiness();
     }
     access.checkOrigin(request);
-    if (path.equals(Request.COMMIT_PATH)) {
+    if (handler == null) {
       return commits.commitRecords(request);
     }
     return access
         .authenticateRequest(request)
-        .thenCompose(principal -> routeAuthenticated(request, principal));
+        .thenCompose(principal -> handler.apply(request, principal));
   }
 
-  private CompletableFuture<Response> routeAuthenticated(Request request, String principal) {
-    Response resource = resources.get(request.getPath());
-    if (resource != null) {
-      return CompletableFuture.completedFuture(resource);
-    }
-    return switch (request.getPath()) {
-      case "/v1/status" ->
-          toJson(createOutcomeApi(request).getStatus(principal, request.getParameter("handle")));
-      case "/v1/lookup" -> toJson(createOutcomeApi(request).lookupKey(principal, request));
-      case "/v1/search" ->
-          toJson(
-              new OutcomeSearch(
-                      createOutcomeApi(request), node.getIdentity().clusterId(), principal)
-                  .findOutcome(request.getParameter("query")));
-      case "/v1/resolve" -> toJson(createOutcomeApi(request).resolveOutcome(principal, request));
-      case "/v1/cluster" ->
-          toJson(
-              authorizeDescribe(principal)
-                  .thenCompose(unused -> health.getSample())
-                  .thenCompose(sample -> describeSample(sample, principal)));
-      case "/metrics" ->
-          authorizeDescribe(principal)
-              .thenCompose(unused -> MetricsReport.collectMetrics(node, health));
-      default -> throw new HttpError(404, "UNKNOWN_PATH", "No such path; see /openapi.yaml");
-    };
+  private void registerHandlers() {
+    resources.forEach(
+        (path, resource) ->
+            handlers.put(
+                path, (request, principal) -> CompletableFuture.completedFuture(resource)));
+    handlers.put(
+        "/v1/status",
+        (request, principal) ->
+            toJson(createOutcomeApi(request).getStatus(principal, request.getParameter("handle"))));
+    handlers.put(
+        "/v1/lookup",
+        (request, principal) -> toJson(createOutcomeApi(request).lookupKey(principal, request)));
+    handlers.put(
+        "/v1/search",
+        (request, principal) ->
+            toJson(
+                new OutcomeSearch(
+                        createOutcomeApi(request), node.getIdentity().clusterId(), principal)
+                    .findOutcome(request.getParameter("query"))));
+    handlers.put(
+        RequestTargets.RESOLVE_PATH,
+        (request, principal) ->
+            toJson(createOutcomeApi(request).resolveOutcome(principal, request)));
+    handlers.put(
+        "/v1/cluster",
+        (request, principal) ->
+            toJson(
+                authorizeDescribe(principal)
+                    .thenCompose(unused -> health.getSample())
+                    .thenCompose(sample -> describeSample(sample, principal))));
+    handlers.put(
+        "/metrics",
+        (request, principal) ->
+            authorizeDescribe(principal)
+                .thenCompose(unused -> MetricsReport.collectMetrics(node, health)));
   }
 
   /** The survey has the node's permissions, so its topics are filtered for the requester. */

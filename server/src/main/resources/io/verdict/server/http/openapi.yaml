@@ -10,14 +10,16 @@ paths:
   /v1/commit:
     post:
       operationId: commitRecords
-      summary: Commits records at most once per key. No response means UNKNOWN.
+      summary: Commits records at most once per key. A response without outcome or malformed, or none at all, means UNKNOWN.
+      parameters:
+        - {name: Idempotency-Key, in: header, description: Replaces or repeats the body's key., schema: {type: string}}
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [key, records]
+              required: [records]
               additionalProperties: false
               properties:
                 key: {type: string}
@@ -152,3 +154,4 @@ components:
             properties:
               error: {type: string, examples: [INVALID_REQUEST, NOT_AUTHORIZED, EXPIRED, OUTCOME_LOST, TIMED_OUT]}
               message: {type: string}
+              malformed: {type: boolean, description: No copy of this request can take effect.}

@@ -2,20 +2,24 @@ package io.verdict.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.netty.ClientLimits;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One connection's pipeline, without sockets or a node. */
@@ -87,6 +91,90 @@ class HttpServerTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  @Test
+  void answersUnknownToOversizedHeader() {
+    sendText(HEAD + "baggage: " + "x".repeat(9_000) + "\r\n\r\n");
+
+    assertUnknownAndClosed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HEAD + "Content-Length: 2\r\nContent-Length: 3\r\n\r\n{}",
+        HEAD + "Invalid Name: a\r\n\r\n",
+        HEAD + "Transfer-Encoding: chunked\r\n\r\nxyz\r\n",
+        "POST /v1/commit HTTP/invalid\r\n\r\n"
+      })
+  void answersUnknownToInvalidFraming(String text) {
+    sendText(text);
+
+    assertUnknownAndClosed();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/commit, 9000000, '', 413, true",
+    "/v1/commit, 9000000, Expect: 100-continue, 413, true",
+    "/v1/resolve, 9000, '', 413, false",
+    "/prefix/v1/commit, 9000, '', 404, false",
+    "/v1/commit/, 9000, Expect: 100-continue, 404, false"
+  })
+  void deniesOversizedCommitOnlyAboveTheCommitLimit(
+      String path, int bodyBytes, String field, int expectedStatus, boolean isMalformed) {
+    sendText(
+        "POST %s HTTP/1.1\r\nContent-Length: %d\r\n%s\r\n"
+            .formatted(path, bodyBytes, field.isEmpty() ? "" : field + "\r\n"));
+
+    String output = readOutput();
+    assertThat(output).startsWith("HTTP/1.1 " + expectedStatus);
+    assertThat(output.contains("\"malformed\":true")).isEqualTo(isMalformed);
+  }
+
+  @Test
+  void acceptsLargeCommitWithAbsoluteTarget() {
+    sendText(
+        "POST HTTP://node:80/v1/commit HTTP/1.1\r\nHost: proxy\r\nContent-Length: 9000\r\n\r\n"
+            + " ".repeat(9_000));
+
+    assertThat(requests.get(0).isCommit()).isTrue();
+    assertThat(requests.get(0).headers().get("Host")).isEqualTo("node:80");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "order-1||order-1",
+        "\"order 1, \\\"a\\\"\"||order 1, \"a\"",
+        "\"order-1\"|order-1|order-1"
+      })
+  void takesTheKeyFromTheHeader(String header, @Nullable String bodyKey, String expectedKey) {
+    sendCommit("Idempotency-Key: " + header, bodyKey);
+
+    assertThat(CommitApi.parseCommit(requests.get(0)).key()).isEqualTo(expectedKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Idempotency-Key: order-2|order-1",
+        "'Idempotency-Key: order-1\r\nIdempotency-Key: order-2'|",
+        "Idempotency-Key: order-1,order-1|",
+        "Idempotency-Key: \"\"|",
+        "Idempotency-Key: café|",
+        "Via: proxy|",
+        "Content-Encoding: gzip|order-1"
+      })
+  void refusesHeaderDefectWithoutDenyingTheCommit(String field, @Nullable String bodyKey) {
+    sendCommit(field, bodyKey);
+
+    assertThatExceptionOfType(HttpError.class)
+        .isThrownBy(() -> CommitApi.parseCommit(requests.get(0)))
+        .matches(error -> CommitResponses.describeError(error, null).statusCode() == 202);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "{\"records\":", "{\"key\":", "{\"records\":[{\"headers\":"})
   void refusesNestedArraysWithoutBuildingThem(String prefix) {
@@ -95,7 +183,12 @@ class HttpServerTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> requests.get(0).parseJsonBody(CommitRequest::parseBody));
+        .isThrownBy(
+            () ->
+                requests
+                    .get(0)
+                    .parseJsonBody(
+                        parser -> CommitRequest.parseBody(parser, EmptyHttpHeaders.INSTANCE)));
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(50 << 20);
   }
@@ -112,6 +205,19 @@ class HttpServerTest {
     listener.<EmbeddedChannel>readInbound().finishAndReleaseAll();
     listener.writeInbound(new EmbeddedChannel());
     assertThat(listener.inboundMessages()).hasSize(13);
+  }
+
+  private void assertUnknownAndClosed() {
+    assertThat(readOutput()).startsWith("HTTP/1.1 202").contains("UNKNOWN");
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(requests).isEmpty();
+  }
+
+  private void sendCommit(String field, @Nullable String bodyKey) {
+    String body =
+        "{%s\"records\": [{\"topic\": \"orders\", \"value\": null}]}"
+            .formatted(bodyKey == null ? "" : "\"key\": \"" + bodyKey + "\", ");
+    sendText(HEAD + field + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
   }
 
   private void sendBody(String body) {
