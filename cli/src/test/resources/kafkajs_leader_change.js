@@ -1,14 +1,14 @@
-// Moves the odd partitions to the leader of the even ones, and twice sends a record to each partition.
-// Prints each round's result and its count of stored records, for ExternalClientsIT.
-// Arguments: BOOTSTRAP_SERVERS default|single-partition|no-retries|during-call|during-idempotent-call|during-small-call [TOPIC]
-const library = `${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`;
-const { Kafka, logLevel } = require(library);
+// Sends a record to each partition, and moves the odd partitions to the leader of the even ones while
+// the request for partition 1 is in transit. Prints the call's result and its count of stored records,
+// and then those of a second call, for ExternalClientsIT.
+// Arguments: BOOTSTRAP_SERVERS plain|idempotent PARTITION_COUNT
+const { Kafka, logLevel } = require(`${process.env.VERDICT_KAFKA_CLIENTS}/node/node_modules/kafkajs`);
 const { connect } = require("node:net");
 const { setTimeout: sleep } = require("node:timers/promises");
 
-const [servers, mode, topic = `kafkajs-${mode}`] = process.argv.slice(2);
-const partitions = ["during-call", "during-idempotent-call"].includes(mode) ? [0, 1, 2, 3] : [0, 1];
-const movesDuringCall = mode.startsWith("during-");
+const [servers, mode, partitionCount] = process.argv.slice(2);
+const topic = `kafkajs-${mode}-${partitionCount}`;
+const partitions = [...Array(Number(partitionCount)).keys()];
 const config = { brokers: servers.split(","), logLevel: logLevel.NOTHING };
 const kafka = new Kafka(config);
 const admin = kafka.admin();
@@ -20,15 +20,16 @@ async function waitUntil(condition) {
   }
 }
 
+async function describePartition(partition) {
+  const { topics } = await admin.fetchTopicMetadata({ topics: [topic] });
+  return topics[0].partitions.find((entry) => entry.partitionId === partition);
+}
+
 async function movePartition(partition, nodeId) {
   await admin.alterPartitionReassignments({
     topics: [{ topic, partitionAssignment: [{ partition, replicas: [nodeId] }] }],
   });
-  await waitUntil(async () => {
-    const { topics } = await admin.fetchTopicMetadata({ topics: [topic] });
-    const { leader, replicas } = topics[0].partitions.find((entry) => entry.partitionId === partition);
-    return leader === nodeId && replicas.length === 1;
-  });
+  await waitUntil(async () => (await describePartition(partition)).replicas.join() === String(nodeId));
 }
 
 // A new client has current metadata.
@@ -39,7 +40,7 @@ async function countRecords() {
   return offsets.reduce((sum, { high }) => sum + Number(high), 0);
 }
 
-async function sendAfterLeaderChange() {
+async function sendDuringLeaderChange() {
   await admin.connect();
   await admin.createTopics({ waitForLeaders: false, topics: [{ topic, numPartitions: partitions.length, replicationFactor: 1 }] });
   const { brokers } = await admin.describeCluster();
@@ -49,29 +50,26 @@ async function sendAfterLeaderChange() {
 
   const socketsByPort = new Map();
   const socketFactory = ({ host, port, onConnect }) => socketsByPort.set(port, connect({ host, port }, onConnect)).get(port);
-  // The backoff lets the response of the other broker arrive before the retry.
-  const producer = new Kafka({ ...config, socketFactory }).producer(
-    mode === "no-retries" ? { retry: { retries: 0 } } : { idempotent: mode !== "during-call", retry: { initialRetryTime: 3000 } },
-  );
+  const producer = new Kafka({ ...config, socketFactory }).producer({ idempotent: mode === "idempotent" });
   const messages = partitions.map((partition) => ({ partition, value: "order" }));
   await producer.connect();
   await waitUntil(() => producer.send({ topic, messages }));
-  if (!movesDuringCall) {
-    await placePartitions(1);
-  }
+  const { leader } = await describePartition(1);
+  const delayedSocket = socketsByPort.get(brokers.find((broker) => broker.nodeId === leader).port);
 
-  const calls = mode === "single-partition" ? messages.map((message) => [message]) : [messages];
-  for (let round = 0; round < 2; round++) {
+  for (const movesPartitions of [true, false]) {
     let initialCount;
     await waitUntil(async () => (initialCount = await countRecords()));
-    const delayedSocket = movesDuringCall && round === 0 ? socketsByPort.get(brokers[1].port) : null;
-    delayedSocket?.cork();
-    const pendingResult = Promise.all(calls.map((call) => producer.send({ topic, messages: call }))).then(
+    if (movesPartitions) {
+      delayedSocket.cork();
+    }
+    const pendingResult = producer.send({ topic, messages }).then(
       () => "resolved",
       () => "rejected",
     );
-    if (delayedSocket) {
-      await waitUntil(async () => (await countRecords()) === initialCount + partitions.length / 2);
+    if (movesPartitions) {
+      // If the call has a second request, its broker answers in this time.
+      await sleep(500);
       await placePartitions(1);
       delayedSocket.uncork();
     }
@@ -83,4 +81,4 @@ async function sendAfterLeaderChange() {
   await Promise.all([producer.disconnect(), admin.disconnect()]);
 }
 
-sendAfterLeaderChange();
+sendDuringLeaderChange();

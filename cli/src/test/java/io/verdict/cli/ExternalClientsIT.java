@@ -23,7 +23,6 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third-party clients and tools that .ci/install-kafka-clients installs. */
 @EnabledIfEnvironmentVariable(named = ExternalClientsIT.DIRECTORY_VARIABLE, matches = ".+")
@@ -204,52 +203,15 @@ class ExternalClientsIT {
         .containsExactly("plain", "idempotent");
   }
 
-  @Test
-  void kafkajsResendsToAMovedPartition() throws Exception {
-    assertThat(sendAfterLeaderChange("default"))
-        .containsExactly("resolved, 2 stored", "resolved, 2 stored");
-  }
+  @ParameterizedTest
+  @CsvSource({"plain, 2", "idempotent, 4"})
+  void kafkajsDropsNothingWhenALeaderChangesDuringItsCall(String mode, int partitionCount)
+      throws Exception {
+    String arguments = servers + " " + mode + " " + partitionCount;
+    String expected = "resolved, " + partitionCount + " stored";
 
-  @Test
-  void kafkajsDropsNothingWithOnePartitionPerSendOrWithoutRetries() throws Exception {
-    assertThat(sendAfterLeaderChange("single-partition"))
-        .containsExactly("resolved, 2 stored", "resolved, 2 stored");
-    assertThat(sendAfterLeaderChange("no-retries"))
-        .containsExactly("rejected, 0 stored", "resolved, 2 stored");
-  }
-
-  @Test
-  void kafkajsRejectsACallWhosePartitionMovesToABrokerThatHasAcknowledged() throws Exception {
-    assertThat(sendAfterLeaderChange("during-call"))
-        .containsExactly("rejected, 2 stored", "resolved, 4 stored");
-  }
-
-  @Test
-  @ExpectedToFail("kafkajs-retry-drops-moved-partition: the requests equal those of two safe calls")
-  void kafkajsDropsNothingWithOnePartitionPerBroker() throws Exception {
-    assertThat(sendAfterLeaderChange("during-small-call")).doesNotContain("resolved, 1 stored");
-  }
-
-  /** After a rejection, kafkajs would reuse the sequences of the call's stored batches. */
-  @Test
-  void kafkajsGetsNoRejectionOfAnIdempotentCall() throws Exception {
-    assertThat(sendAfterLeaderChange("during-idempotent-call"))
-        .hasSize(2)
-        .allMatch(line -> line.startsWith("resolved"))
-        .endsWith("resolved, 4 stored");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "kafkajs-retry-drops-moved-partition: a rejection would stop the producer",
-      withExceptions = AssertionError.class)
-  void kafkajsDropsNothingOfAnIdempotentCall() throws Exception {
-    assertThat(sendAfterLeaderChange("during-idempotent-call kafkajs-idempotent-loss"))
-        .allMatch(line -> line.startsWith("rejected") || line.equals("resolved, 4 stored"));
-  }
-
-  private static List<String> sendAfterLeaderChange(String mode) throws Exception {
-    return getLines(runScript(List.of("node"), "/kafkajs_leader_change.js", servers + " " + mode));
+    assertThat(getLines(runScript(List.of("node"), "/kafkajs_leader_change.js", arguments)))
+        .containsExactly(expected, expected);
   }
 
   @Test

@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.SaslClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -30,22 +33,34 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramSaslClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -138,6 +153,28 @@ class KafkaSecurityIT {
                 return !consumer.assignment().isEmpty();
               });
       assertThat(consumer.assignment()).containsExactly(ORDERS);
+    }
+  }
+
+  /** The brokers' own principal, with which they forward, has every permission. */
+  @Test
+  void forwardsOnlyWhatTheClientOfAProxyMayDo() throws Exception {
+    secure.runAdminCommand("topic create proxied --partitions 1");
+    secure.createUser("proxied", "--operation write --topic proxied");
+
+    for (int nodeId = 2; nodeId <= 4; nodeId++) {
+      try (RawKafkaClient client = connectWithoutCertificate(nodeId)) {
+        logIn(client, "proxied");
+        assertThat(produceRecord(client, "proxied")).isEqualTo(Errors.NONE);
+        assertThat(produceRecord(client, "audit")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        FetchTopic topic =
+            new FetchTopic().setTopic("proxied").setPartitions(List.of(new FetchPartition()));
+        FetchResponseData response =
+            client.exchangeRequest(
+                new FetchRequestData().setTopics(List.of(topic)), 11, FetchResponseData.class);
+        assertThat(response.responses().get(0).partitions().get(0).errorCode())
+            .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+      }
     }
   }
 
@@ -282,8 +319,51 @@ class KafkaSecurityIT {
         SecureCluster.USER_PASSWORD);
   }
 
+  private static void logIn(RawKafkaClient client, String user) throws Exception {
+    client.exchangeRequest(
+        new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"),
+        1,
+        SaslHandshakeResponseData.class);
+    SaslClient sasl =
+        new ScramSaslClient(
+            org.apache.kafka.common.security.scram.internals.ScramMechanism.SCRAM_SHA_512,
+            callbacks -> {
+              if (callbacks[0] instanceof NameCallback name) {
+                name.setName(user);
+              } else if (callbacks[0] instanceof PasswordCallback password) {
+                password.setPassword(SecureCluster.USER_PASSWORD.toCharArray());
+              }
+            });
+    byte[] token = sasl.evaluateChallenge(new byte[0]);
+    while (!sasl.isComplete()) {
+      SaslAuthenticateRequestData request = new SaslAuthenticateRequestData().setAuthBytes(token);
+      token =
+          sasl.evaluateChallenge(
+              client.exchangeRequest(request, 1, SaslAuthenticateResponseData.class).authBytes());
+    }
+  }
+
+  private static Errors produceRecord(RawKafkaClient client, String topicName) throws IOException {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName(topicName)
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
+    ProduceResponseData response = client.exchangeRequest(request, 7, ProduceResponseData.class);
+    return Errors.forCode(
+        response.responses().iterator().next().partitionResponses().get(0).errorCode());
+  }
+
   private static RawKafkaClient connectWithoutCertificate() throws IOException {
-    Address address = secure.cluster().processes().getNode(2).config().listener();
+    return connectWithoutCertificate(2);
+  }
+
+  private static RawKafkaClient connectWithoutCertificate(int nodeId) throws IOException {
+    Address address = secure.cluster().processes().getNode(nodeId).config().listener();
     return new RawKafkaClient(
         secure.createTrustingSocketFactory().createSocket(address.host(), address.port()));
   }

@@ -18,6 +18,7 @@ public final class MessageCodec {
               Map.entry(6, LossMessage.class),
               Map.entry(8, GatewayMessage.class),
               Map.entry(9, TunnelMessage.class),
+              Map.entry(10, ProxyMessage.class),
               Map.entry(11, DecisionReadMessage.class),
               Map.entry(13, HealthMessage.class),
               Map.entry(14, TraceMessage.class),

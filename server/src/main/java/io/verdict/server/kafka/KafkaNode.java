@@ -6,9 +6,9 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaTransport;
 import io.verdict.server.kafka.connection.NodeResources;
 import io.verdict.server.kafka.fetch.FetchNode;
-import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
 import io.verdict.server.kafka.metadata.MetadataApis;
 import io.verdict.server.kafka.produce.ProduceApis;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.runtime.LoopContext;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +30,11 @@ public final class KafkaNode {
    */
   public KafkaLoop startLoop(LoopContext context, @Nullable Broker broker) {
     KafkaLoop loop = new KafkaLoop(resources, context, broker);
-    fetchNode.startLoop(loop);
-    KafkajsRetryGuard retryGuard = new KafkajsRetryGuard(context);
-    MetadataApis.registerHandlers(loop, retryGuard);
-    ProduceApis.registerHandlers(loop, retryGuard);
-    AdminApis.registerHandlers(loop);
+    ProxyForwarder proxy = new ProxyForwarder(loop);
+    fetchNode.startLoop(loop, proxy);
+    MetadataApis.registerHandlers(loop);
+    ProduceApis.registerHandlers(loop, proxy);
+    AdminApis.registerHandlers(loop, proxy);
     resources.addLoop(loop);
     return loop;
   }

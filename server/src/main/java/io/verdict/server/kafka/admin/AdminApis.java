@@ -1,13 +1,14 @@
 package io.verdict.server.kafka.admin;
 
 import io.verdict.server.kafka.connection.KafkaLoop;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The versions that this package serves. */
 public final class AdminApis {
   private AdminApis() {}
 
-  public static void registerHandlers(KafkaLoop loop) {
+  public static void registerHandlers(KafkaLoop loop, ProxyForwarder proxy) {
     AclHandler.registerHandlers(loop);
     ScramUserHandler.registerHandlers(loop);
     loop.registerHandler(ApiKeys.CREATE_TOPICS, 2, 7, new CreateTopicsHandler(loop));
@@ -23,7 +24,7 @@ public final class AdminApis {
     loop.registerHandler(
         ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, new DescribeTransactionsHandler(loop));
     loop.registerHandler(ApiKeys.LIST_TRANSACTIONS, 0, 0, new ListTransactionsHandler(loop));
-    loop.registerHandler(ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(loop));
+    loop.registerHandler(ApiKeys.DELETE_RECORDS, 0, 2, new DeleteRecordsHandler(loop, proxy));
     loop.registerHandler(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, new DescribeProducersHandler(loop));
   }
 }

@@ -2,6 +2,8 @@ package io.verdict.server.kafka.admin;
 
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
+import io.verdict.protocol.message.ProxyMessage.OperationResult;
+import io.verdict.protocol.message.ProxyMessage.TruncateRecords;
 import io.verdict.protocol.net.Versions;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.common.PendingResponse;
@@ -12,9 +14,12 @@ import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.connection.SendTimeBounds;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
+import io.verdict.server.kafka.proxy.ProxySelector;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.compaction.PartitionCleaner;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,11 +38,16 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
   private static final long INITIAL_RETRY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final KafkaLoop loop;
+  private final ProxyForwarder proxy;
   private final TopicDeletionTracker deletions;
 
   private record Result(Errors error, long offset) {
     Result(Errors error) {
       this(error, -1);
+    }
+
+    OperationResult toOperationResult() {
+      return new OperationResult(error.code(), null, offset, -1, -1, -1, List.of());
     }
   }
 
@@ -49,9 +59,18 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
     final Map<Integer, Observation> offsetsByGroupId = new HashMap<>();
   }
 
-  DeleteRecordsHandler(KafkaLoop loop) {
+  DeleteRecordsHandler(KafkaLoop loop, ProxyForwarder proxy) {
     this.loop = loop;
+    this.proxy = proxy;
     this.deletions = new TopicDeletionTracker(loop.getContext());
+    proxy.registerHandler(
+        TruncateRecords.class,
+        (owner, groupId, operation, callback) ->
+            deleteAsLeader(
+                owner,
+                groupId,
+                operation.offset(),
+                result -> callback.accept(result.toOperationResult())));
   }
 
   @Override
@@ -77,10 +96,9 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
         } else if (loop.getMetadata().getClusterVersion() < Versions.V2) {
           callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
         } else if (deletion.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
-          deleteAllRecords(request.getConnection(), groupId, callback);
+          deleteAllRecords(request, groupId, callback);
         } else {
-          deleteFromSameTopic(
-              request.getConnection(), topic.name(), groupId, deletion.offset(), callback);
+          deleteFromSameTopic(request, topic.name(), groupId, deletion.offset(), callback);
         }
       }
     }
@@ -89,11 +107,8 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
 
   /** A delayed request may be for a deleted topic of the same name. */
   private void deleteFromSameTopic(
-      KafkaConnection connection,
-      String topicName,
-      int groupId,
-      long offset,
-      Consumer<Result> callback) {
+      KafkaRequest request, String topicName, int groupId, long offset, Consumer<Result> callback) {
+    KafkaConnection connection = request.getConnection();
     SendTimeBounds sendTime = connection.getSendTime();
     // The Java admin client never pipelines.
     boolean mayPrecedePartition =
@@ -101,7 +116,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
             ? sendTime.mayPrecedePartition(groupId)
             : groupId >= sendTime.getSettledOrder(SendTimeBounds.Bound::nextGroupId).baseVersion();
     if (!mayPrecedePartition) {
-      callLeader(groupId, offset, callback);
+      callLeader(request, groupId, offset, callback);
       return;
     }
     Runnable refuse = () -> callback.accept(new Result(Errors.LEADER_NOT_AVAILABLE));
@@ -111,7 +126,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
         arrival -> {
           if (groupId < arrival.baseVersion()
               && !deletions.mayPrecedeDeletion(topicName, undelayedOrder)) {
-            callLeader(groupId, offset, callback);
+            callLeader(request, groupId, offset, callback);
           } else {
             refuse.run();
           }
@@ -124,8 +139,8 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
    * used once the client has shown that it still waits. A retry is identical to a new request, so
    * an earlier attempt's high watermark is never used in place of the current one.
    */
-  private void deleteAllRecords(
-      KafkaConnection connection, int groupId, Consumer<Result> callback) {
+  private void deleteAllRecords(KafkaRequest request, int groupId, Consumer<Result> callback) {
+    KafkaConnection connection = request.getConnection();
     Map<Integer, Observation> observedOffsets =
         connection.getAttachment(ObservedHighWatermarks.class, ObservedHighWatermarks::new)
             .offsetsByGroupId;
@@ -138,6 +153,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
     long retryWindowNanos =
         previous == null ? INITIAL_RETRY_WINDOW_NANOS : 2 * previous.retryWindowNanos();
     callLeader(
+        request,
         groupId,
         DeleteRecordsRequest.HIGH_WATERMARK,
         result -> {
@@ -145,7 +161,7 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
             callback.accept(result);
             return;
           }
-          Runnable delete = () -> callLeader(groupId, result.offset(), callback);
+          Runnable delete = () -> callLeader(request, groupId, result.offset(), callback);
           Runnable refuse =
               () -> {
                 long nowNanos = loop.getEventLoop().getMonotonicNanos();
@@ -166,21 +182,33 @@ final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsRequestData>
   }
 
   /** Deletes the records below {@code offset}, or only reads the high watermark if it is -1. */
-  private void callLeader(int groupId, long offset, Consumer<Result> callback) {
-    loop.<Result>callGroupLoop(
-        groupId,
-        (owner, reply) -> {
-          Partition partition = owner.getPartition(groupId);
-          if (partition == null || !partition.isLeader()) {
-            reply.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER));
-          } else {
-            partition
-                .getReplica()
-                .confirmLeadership(
-                    isConfirmed -> deleteRecords(partition, isConfirmed, offset, reply));
-          }
-        },
-        callback);
+  private void callLeader(
+      KafkaRequest request, int groupId, long offset, Consumer<Result> callback) {
+    if (ProxySelector.isProxied(request)) {
+      proxy.forwardOperation(
+          request.getConnection(),
+          groupId,
+          new TruncateRecords(offset),
+          /* isIdempotent= */ true,
+          result ->
+              callback.accept(new Result(Errors.forCode(result.errorCode()), result.offset())));
+    } else {
+      loop.callGroupLoop(
+          groupId, (owner, reply) -> deleteAsLeader(owner, groupId, offset, reply), callback);
+    }
+  }
+
+  private static void deleteAsLeader(
+      KafkaLoop owner, int groupId, long offset, Consumer<Result> callback) {
+    Partition partition = owner.getPartition(groupId);
+    if (partition == null || !partition.isLeader()) {
+      callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER));
+    } else {
+      partition
+          .getReplica()
+          .confirmLeadership(
+              isConfirmed -> deleteRecords(partition, isConfirmed, offset, callback));
+    }
   }
 
   private static void deleteRecords(

@@ -63,12 +63,6 @@ public final class KafkaConnection {
   private boolean isProcessing;
   private boolean isClosed;
 
-  /** Whether a request is answered by a disconnection, so that no later one may start. */
-  private boolean isDisconnecting;
-
-  /** Whether that request's turn has come, so that no later response may be sent. */
-  private boolean hasOmittedResponse;
-
   public KafkaConnection(KafkaLoop loop, KafkaTransport transport) {
     this.loop = loop;
     this.transport = transport;
@@ -181,10 +175,6 @@ public final class KafkaConnection {
     loop.getEventLoop().schedule(FLUSH_DELAY_NANOS, this::close);
   }
 
-  void stopRequests() {
-    isDisconnecting = true;
-  }
-
   /** Returns this connection's attachment of {@code type}, which the first call creates. */
   public <T extends ConnectionAttachment> T getAttachment(Class<T> type, Supplier<T> factory) {
     return type.cast(attachments.computeIfAbsent(type, key -> factory.get()));
@@ -234,7 +224,7 @@ public final class KafkaConnection {
   }
 
   private boolean canStartRequest() {
-    if (isDisconnecting || queuedFrames.isEmpty() || !transport.isWritable()) {
+    if (queuedFrames.isEmpty() || !transport.isWritable()) {
       return false;
     }
     if (activeRequests.isEmpty()) {
@@ -315,10 +305,7 @@ public final class KafkaConnection {
       requestBudget.releaseBytes(request.getSizeBytes());
       hasRecentActivity = true;
       ByteBuffer response = request.getResponse();
-      if (request.isAnsweredByDisconnection()) {
-        hasOmittedResponse = true;
-        closeAfterFlush();
-      } else if (response != null && !isClosed && !hasOmittedResponse) {
+      if (response != null && !isClosed) {
         transport.sendResponse(response);
         sendTime.recordResponse();
       }

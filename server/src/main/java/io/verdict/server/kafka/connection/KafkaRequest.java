@@ -37,7 +37,6 @@ public final class KafkaRequest {
   private final KafkaConnection connection;
   private final RequestHeader header;
   private boolean isComplete;
-  private boolean isAnsweredByDisconnection;
   private @Nullable ByteBuffer response;
   private Consumer<ApiMessage> responseEditor = data -> {};
 
@@ -166,17 +165,6 @@ public final class KafkaRequest {
     InvariantViolation.check(!isComplete, "A Kafka request was answered twice");
     isComplete = true;
     connection.processRequests();
-  }
-
-  /** Closes the connection instead of responding, after the responses to all earlier requests. */
-  public void disconnectClient() {
-    isAnsweredByDisconnection = true;
-    connection.stopRequests();
-    completeRequest();
-  }
-
-  boolean isAnsweredByDisconnection() {
-    return isAnsweredByDisconnection;
   }
 
   boolean isComplete() {

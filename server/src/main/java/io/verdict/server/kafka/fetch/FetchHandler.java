@@ -5,6 +5,7 @@ import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -21,11 +22,13 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
 
   private final KafkaLoop loop;
   private final FetchNode node;
+  private final ProxyForwarder proxy;
   private final BrokerFailureNotifier failureNotifier;
 
-  FetchHandler(KafkaLoop loop, FetchNode node) {
+  FetchHandler(KafkaLoop loop, FetchNode node, ProxyForwarder proxy) {
     this.loop = loop;
     this.node = node;
+    this.proxy = proxy;
     this.failureNotifier = new BrokerFailureNotifier(loop.getContext());
   }
 
@@ -72,6 +75,12 @@ final class FetchHandler implements ApiHandler<FetchRequestData> {
   private FetchSession getSession(KafkaConnection connection) {
     return connection.getAttachment(
         FetchSession.class,
-        () -> new FetchSession(loop, node, failureNotifier, connection::closeIfUnwritable));
+        () ->
+            new FetchSession(
+                loop,
+                node,
+                failureNotifier,
+                new ProxyWatcher(proxy, connection),
+                connection::closeIfUnwritable));
   }
 }

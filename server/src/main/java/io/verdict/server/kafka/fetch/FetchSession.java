@@ -9,6 +9,7 @@ import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
 import io.verdict.server.kafka.connection.RequestReader;
 import io.verdict.server.kafka.fetch.PartitionWatch.Update;
+import io.verdict.server.kafka.proxy.ProxySelector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -52,6 +54,7 @@ final class FetchSession implements ConnectionAttachment {
   private final KafkaLoop loop;
   private final FetchNode node;
   private final BrokerFailureNotifier failureNotifier;
+  private final ProxyWatcher proxyWatcher;
   private final Runnable closeIfUnwritable;
   private final EventLoop.Timer idleTimer;
 
@@ -104,10 +107,12 @@ final class FetchSession implements ConnectionAttachment {
       KafkaLoop loop,
       FetchNode node,
       BrokerFailureNotifier failureNotifier,
+      ProxyWatcher proxyWatcher,
       Runnable closeIfUnwritable) {
     this.loop = loop;
     this.node = node;
     this.failureNotifier = failureNotifier;
+    this.proxyWatcher = proxyWatcher;
     this.closeIfUnwritable = closeIfUnwritable;
     int loopCount = loop.getContext().loopCount();
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
@@ -284,7 +289,18 @@ final class FetchSession implements ConnectionAttachment {
     partition.isStarting = true;
     startingCount++;
     readyPartitions.add(partition);
-    loop.postTask(loopIndex, owner -> node.getWatcher(owner).startWatch(watch));
+    partition.isProxied = ProxySelector.isProxied(request);
+    callWatcher(partition, watch, Watcher::startWatch);
+  }
+
+  private void callWatcher(
+      SessionPartition partition, PartitionWatch watch, BiConsumer<Watcher, PartitionWatch> call) {
+    if (partition.isProxied) {
+      call.accept(proxyWatcher, watch);
+    } else {
+      loop.postTask(
+          loop.getLoopIndex(watch.groupId), owner -> call.accept(node.getWatcher(owner), watch));
+    }
   }
 
   /** On a demoted broker the partition's own loop may be stalled, and would never report this. */
@@ -313,8 +329,7 @@ final class FetchSession implements ConnectionAttachment {
       bufferedBytes -= batch.remaining();
     }
     partition.bufferedBatches.clear();
-    loop.postTask(
-        loop.getLoopIndex(watch.groupId), owner -> node.getWatcher(owner).cancelWatch(watch));
+    callWatcher(partition, watch, Watcher::cancelWatch);
   }
 
   private void clearStarting(SessionPartition partition) {
@@ -326,9 +341,7 @@ final class FetchSession implements ConnectionAttachment {
 
   private void resumeWatches() {
     for (SessionPartition partition : suspendedPartitions) {
-      PartitionWatch watch = Objects.requireNonNull(partition.watch);
-      loop.postTask(
-          loop.getLoopIndex(watch.groupId), owner -> node.getWatcher(owner).resumeWatch(watch));
+      callWatcher(partition, Objects.requireNonNull(partition.watch), Watcher::resumeWatch);
     }
     suspendedPartitions.clear();
   }

@@ -1,15 +1,20 @@
 package io.verdict.server.kafka.fetch;
 
+import io.verdict.protocol.message.ProxyMessage.FindOffset;
+import io.verdict.protocol.message.ProxyMessage.OperationResult;
 import io.verdict.server.kafka.common.Leadership;
 import io.verdict.server.kafka.common.PendingResponse;
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
+import io.verdict.server.kafka.proxy.ProxySelector;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.read.PartitionReader;
 import io.verdict.server.partition.read.ReadResult;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -34,15 +39,36 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
   private static final int FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 5;
 
   private final KafkaLoop loop;
+  private final ProxyForwarder proxy;
 
   private record Result(Errors error, long offset, long timestamp, int leaderEpoch) {
     Result(Errors error) {
       this(error, -1, -1, Leadership.NO_EPOCH);
     }
+
+    Result(OperationResult result) {
+      this(
+          Errors.forCode(result.errorCode()),
+          result.offset(),
+          result.timestamp(),
+          result.leaderEpoch());
+    }
+
+    OperationResult toOperationResult() {
+      return new OperationResult(error.code(), null, offset, -1, timestamp, leaderEpoch, List.of());
+    }
   }
 
-  ListOffsetsHandler(KafkaLoop loop) {
+  ListOffsetsHandler(KafkaLoop loop, ProxyForwarder proxy) {
     this.loop = loop;
+    this.proxy = proxy;
+    proxy.registerHandler(
+        FindOffset.class,
+        (owner, groupId, query, callback) ->
+            findConfirmedOffset(
+                owner.getPartition(groupId),
+                query,
+                result -> callback.accept(result.toOperationResult())));
   }
 
   @Override
@@ -65,16 +91,32 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
         } else if (!keys.add(key)) {
           target.setErrorCode(Errors.INVALID_REQUEST.code());
         } else {
-          loop.<Result>callGroupLoop(
+          callLeader(
+              request,
               groupId,
-              (owner, callback) ->
-                  findConfirmedOffset(
-                      owner.getPartition(groupId), query, isReadCommitted, callback),
+              new FindOffset(query.timestamp(), query.currentLeaderEpoch(), isReadCommitted),
               pending.addPart(result -> copyResult(result, target, request.getVersion())));
         }
       }
     }
     pending.completePart();
+  }
+
+  private void callLeader(
+      KafkaRequest request, int groupId, FindOffset query, Consumer<Result> callback) {
+    if (ProxySelector.isProxied(request)) {
+      proxy.forwardOperation(
+          request.getConnection(),
+          groupId,
+          query,
+          /* isIdempotent= */ true,
+          result -> callback.accept(new Result(result)));
+    } else {
+      loop.callGroupLoop(
+          groupId,
+          (owner, reply) -> findConfirmedOffset(owner.getPartition(groupId), query, reply),
+          callback);
+    }
   }
 
   private static void copyResult(
@@ -92,17 +134,14 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
 
   /** A leader learns of its successor late, and its end offset would omit committed records. */
   private static void findConfirmedOffset(
-      @Nullable Partition partition,
-      ListOffsetsPartition query,
-      boolean isReadCommitted,
-      Consumer<Result> callback) {
-    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+      @Nullable Partition partition, FindOffset query, Consumer<Result> callback) {
+    Errors error = Leadership.checkLeader(partition, query.expectedLeaderEpoch());
     if (partition == null || error != Errors.NONE) {
       callback.accept(new Result(error));
       return;
     }
     Consumer<Boolean> runQuery =
-        isCurrent -> findOffset(isCurrent ? partition : null, query, isReadCommitted, callback);
+        isCurrent -> findOffset(isCurrent ? partition : null, query, callback);
     // Deferred commits can wait for disk space, and they do not change the log start offset.
     boolean dependsOnCommits = query.timestamp() != ListOffsetsRequest.EARLIEST_TIMESTAMP;
     partition
@@ -118,17 +157,14 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
   }
 
   private static void findOffset(
-      @Nullable Partition partition,
-      ListOffsetsPartition query,
-      boolean isReadCommitted,
-      Consumer<Result> callback) {
-    Errors error = Leadership.checkLeader(partition, query.currentLeaderEpoch());
+      @Nullable Partition partition, FindOffset query, Consumer<Result> callback) {
+    Errors error = Leadership.checkLeader(partition, query.expectedLeaderEpoch());
     long timestamp = query.timestamp();
     if (partition == null || error != Errors.NONE) {
       callback.accept(new Result(error));
     } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       callback.accept(createResult(partition, partition.getLogStartOffset()));
-    } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP && !isReadCommitted) {
+    } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP && !query.isReadCommitted()) {
       callback.accept(createResult(partition, partition.getLogEndOffset()));
     } else if (!partition.hasResolvedInheritedTransactions()) {
       // The last stable offset may still be below the one that the previous leader reported.
@@ -139,7 +175,7 @@ final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequestData> {
       callback.accept(new Result(Errors.UNSUPPORTED_VERSION));
     } else {
       long endOffset =
-          isReadCommitted ? partition.getLastStableOffset() : partition.getLogEndOffset();
+          query.isReadCommitted() ? partition.getLastStableOffset() : partition.getLogEndOffset();
       partition
           .getReader()
           .findOffsetByTimestamp(

@@ -8,7 +8,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Streams a partition's committed records from the loop that owns it to a fetch session's loop,
- * until it is cancelled. The mutable fields are confined to the partition's loop.
+ * until it is cancelled. The mutable fields are confined to its {@link Watcher}'s loop.
  */
 final class PartitionWatch {
   final int groupId;

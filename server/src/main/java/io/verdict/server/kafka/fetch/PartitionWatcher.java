@@ -24,7 +24,7 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Serves the watches on one event loop's partitions. Its cost follows the changes. */
-final class PartitionWatcher {
+final class PartitionWatcher implements Watcher {
   /** No aborted transactions are listed, so a commit marker changes no client's state. */
   private static final EndTransactionMarker GAP_MARKER =
       new EndTransactionMarker(ControlRecordType.COMMIT, 0);
@@ -67,17 +67,20 @@ final class PartitionWatcher {
             });
   }
 
-  void startWatch(PartitionWatch watch) {
+  @Override
+  public void startWatch(PartitionWatch watch) {
     watchesByGroup.computeIfAbsent(watch.groupId, groupId -> new LinkedHashSet<>()).add(watch);
     pollWatch(watch);
   }
 
-  void resumeWatch(PartitionWatch watch) {
+  @Override
+  public void resumeWatch(PartitionWatch watch) {
     watch.isBlocked = false;
     pollWatch(watch);
   }
 
-  void cancelWatch(PartitionWatch watch) {
+  @Override
+  public void cancelWatch(PartitionWatch watch) {
     watch.isCancelled = true;
     queuedWatches.remove(watch);
     Set<PartitionWatch> watches = watchesByGroup.get(watch.groupId);

@@ -24,6 +24,9 @@ final class SessionPartition {
   int groupId = PartitionKey.NO_GROUP;
   @Nullable PartitionWatch watch;
 
+  /** Whether {@link ProxyWatcher} serves the watch. */
+  boolean isProxied;
+
   /** The fetch offset at which the buffered batches continue. */
   long bufferOffset;
 

@@ -7,8 +7,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class MetadataApis {
   private MetadataApis() {}
 
-  public static void registerHandlers(KafkaLoop loop, KafkajsRetryGuard retryGuard) {
-    loop.registerHandler(ApiKeys.METADATA, 0, 13, new MetadataHandler(loop, retryGuard));
+  public static void registerHandlers(KafkaLoop loop) {
+    loop.registerHandler(ApiKeys.METADATA, 0, 13, new MetadataHandler(loop));
     loop.registerHandler(ApiKeys.FIND_COORDINATOR, 0, 6, new FindCoordinatorHandler(loop));
     loop.registerHandler(ApiKeys.DESCRIBE_CLUSTER, 0, 2, new DescribeClusterHandler(loop));
   }

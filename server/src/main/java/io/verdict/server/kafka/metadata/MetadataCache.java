@@ -30,6 +30,7 @@ final class MetadataCache {
       MetadataRequestData request,
       short version,
       boolean isLibrdkafka,
+      int proxyId,
       List<String> permittedTopics,
       Set<Integer> cutOffGroupIds) {}
 

@@ -7,6 +7,7 @@ import io.verdict.protocol.metadata.OffsetsTopic;
 import io.verdict.protocol.metadata.PartitionMetadata;
 import io.verdict.protocol.metadata.TopicConfig;
 import io.verdict.protocol.metadata.TopicMetadata;
+import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.server.kafka.common.KafkaTables;
@@ -17,6 +18,7 @@ import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
+import io.verdict.server.kafka.proxy.ProxySelector;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -39,13 +41,11 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   private static final long EMPTY_LIST_CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final KafkaLoop loop;
-  private final KafkajsRetryGuard retryGuard;
   private final FailoverQueue failovers;
   private final MetadataCache cache = new MetadataCache();
 
-  MetadataHandler(KafkaLoop loop, KafkajsRetryGuard retryGuard) {
+  MetadataHandler(KafkaLoop loop) {
     this.loop = loop;
-    this.retryGuard = retryGuard;
     failovers = new FailoverQueue(loop.getEventLoop(), loop.getContext().cluster());
   }
 
@@ -59,14 +59,9 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
 
   private void sendResponse(
       KafkaRequest request, MetadataRequestData data, Reachability reachability) {
-    if (!retryGuard.admitRefresh(request, data)) {
-      MetadataResponseData response = createResponse(request, data, reachability);
-      response.topics().forEach(topic -> topic.setErrorCode(Errors.POLICY_VIOLATION.code()));
-      request.sendResponse(response);
-      return;
-    }
+    int proxyId = ProxySelector.selectProxyId(request, reachability::isReachable);
     if (!isCacheable(data)) {
-      MetadataResponseData response = createResponse(request, data, reachability);
+      MetadataResponseData response = createResponse(request, data, reachability, proxyId);
       request.sendResponse(response);
       KafkaConnection connection = request.getConnection();
       if (response.brokers().isEmpty() && connection.isLibrdkafka()) {
@@ -81,6 +76,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
             data,
             request.getVersion(),
             request.getConnection().isLibrdkafka(),
+            proxyId,
             data.topics().stream()
                 .map(MetadataRequestTopic::name)
                 .filter(name -> mayDescribe(request, name))
@@ -90,7 +86,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         cache.getResponse(
             loop.getMetadata().getVersion(),
             key,
-            () -> createResponse(request, data, reachability)));
+            () -> createResponse(request, data, reachability, proxyId)));
   }
 
   /** A consumer repeats FindCoordinator by itself, and kcat exits if no connection is open. */
@@ -112,7 +108,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   }
 
   private MetadataResponseData createResponse(
-      KafkaRequest request, MetadataRequestData data, Reachability reachability) {
+      KafkaRequest request, MetadataRequestData data, Reachability reachability, int proxyId) {
     ClusterMetadata metadata = loop.getMetadata();
     MetadataResponseData response =
         new MetadataResponseData()
@@ -141,7 +137,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
       KafkaTables.reserveCapacity(response.topics(), metadata.getTopics().size());
       metadata.getTopics().stream()
           .filter(topic -> mayDescribe(request, topic.name()))
-          .forEach(topic -> addTopic(response, describeTopic(reachability, topic)));
+          .forEach(topic -> addTopic(response, describeTopic(reachability, proxyId, topic)));
     } else {
       KafkaTables.reserveCapacity(response.topics(), data.topics().size());
       // A topic is described once, so that repeating its name cannot multiply the response.
@@ -167,7 +163,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
         } else if (topic == null) {
           addTopic(response, describeUnknownTopic(requested, request.getVersion()));
         } else if (describedTopicIds.add(topic.topicId())) {
-          addTopic(response, describeTopic(reachability, topic));
+          addTopic(response, describeTopic(reachability, proxyId, topic));
         }
       }
     }
@@ -234,7 +230,7 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
   }
 
   private static MetadataResponseTopic describeTopic(
-      Reachability reachability, TopicMetadata topic) {
+      Reachability reachability, int proxyId, TopicMetadata topic) {
     MetadataResponseTopic result =
         new MetadataResponseTopic()
             .setName(topic.name())
@@ -243,20 +239,21 @@ public final class MetadataHandler implements ApiHandler<MetadataRequestData> {
     for (int groupId : topic.groupIds()) {
       PartitionMetadata partition =
           Objects.requireNonNull(reachability.metadata().getPartition(groupId));
-      result.partitions().add(describePartition(reachability, partition));
+      result.partitions().add(describePartition(reachability, proxyId, partition));
     }
     return result;
   }
 
   /** A majority commits, so there is no in-sync set; the live replicas are reported instead. */
   private static MetadataResponsePartition describePartition(
-      Reachability reachability, PartitionMetadata partition) {
+      Reachability reachability, int proxyId, PartitionMetadata partition) {
     boolean hasLeader = reachability.hasLeader(partition);
+    int leaderId = proxyId == NodeIdentity.NO_NODE ? partition.leaderId() : proxyId;
     MetadataResponsePartition result =
         new MetadataResponsePartition()
             .setPartitionIndex(partition.partitionIndex())
             .setErrorCode((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
-            .setLeaderId(hasLeader ? partition.leaderId() : -1)
+            .setLeaderId(hasLeader ? leaderId : -1)
             .setLeaderEpoch(partition.leaderEpoch());
     for (int nodeId : partition.replicaNodeIds()) {
       result.replicaNodes().add(nodeId);

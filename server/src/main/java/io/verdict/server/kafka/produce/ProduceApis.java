@@ -2,7 +2,7 @@ package io.verdict.server.kafka.produce;
 
 import io.verdict.server.kafka.connection.ApiHandler;
 import io.verdict.server.kafka.connection.KafkaLoop;
-import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -11,8 +11,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class ProduceApis {
   private ProduceApis() {}
 
-  public static void registerHandlers(KafkaLoop loop, KafkajsRetryGuard retryGuard) {
-    loop.registerHandler(ApiKeys.PRODUCE, 3, 13, new ProduceHandler(loop, retryGuard));
+  public static void registerHandlers(KafkaLoop loop, ProxyForwarder proxy) {
+    loop.registerHandler(ApiKeys.PRODUCE, 3, 13, new ProduceHandler(loop, proxy));
     loop.registerHandler(ApiKeys.INIT_PRODUCER_ID, 0, 5, new InitProducerIdHandler(loop));
     TransactionV1Handler protocolV1 = new TransactionV1Handler(loop);
     ApiHandler<AddPartitionsToTxnRequestData> addPartitions = protocolV1::addPartitions;

@@ -1,8 +1,12 @@
 package io.verdict.server.kafka.produce;
 
 import io.verdict.protocol.ErrorCode;
+import io.verdict.protocol.message.ProxyMessage.AppendBatch;
+import io.verdict.protocol.message.ProxyMessage.OperationResult;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.PartitionMetadata;
+import io.verdict.protocol.metadata.TopicConfig;
+import io.verdict.protocol.net.Peer;
 import io.verdict.protocol.security.Operation;
 import io.verdict.protocol.security.ResourceType;
 import io.verdict.protocol.transaction.Decision;
@@ -17,8 +21,8 @@ import io.verdict.server.kafka.connection.KafkaConnection;
 import io.verdict.server.kafka.connection.KafkaLoop;
 import io.verdict.server.kafka.connection.KafkaRequest;
 import io.verdict.server.kafka.connection.PartitionKey;
-import io.verdict.server.kafka.metadata.KafkajsRetryGuard;
-import io.verdict.server.kafka.metadata.KafkajsRetryGuard.Admission;
+import io.verdict.server.kafka.proxy.ProxyForwarder;
+import io.verdict.server.kafka.proxy.ProxySelector;
 import io.verdict.server.kafka.transaction.KafkaProducerId;
 import io.verdict.server.partition.Broker;
 import io.verdict.server.partition.Partition;
@@ -63,7 +67,7 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       Set.of(Errors.TRANSACTION_ABORTABLE, Errors.MESSAGE_TOO_LARGE, Errors.INVALID_RECORD);
 
   private final KafkaLoop loop;
-  private final KafkajsRetryGuard retryGuard;
+  private final ProxyForwarder proxy;
 
   private record Result(Errors error, @Nullable String message, long baseOffset, long startOffset) {
     Result(Errors error, @Nullable String message) {
@@ -85,16 +89,16 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
       boolean isProtocolV1,
       boolean waitsForQuorum) {}
 
-  ProduceHandler(KafkaLoop loop, KafkajsRetryGuard retryGuard) {
+  ProduceHandler(KafkaLoop loop, ProxyForwarder proxy) {
     this.loop = loop;
-    this.retryGuard = retryGuard;
+    this.proxy = proxy;
+    proxy.registerHandler(AppendBatch.class, ProduceHandler::appendForwardedBatch);
   }
 
   @Override
   public void handleRequest(KafkaRequest request, ProduceRequestData data) {
-    Admission admission = admitRequest(request, data);
-    if (admission == Admission.DISCONNECT) {
-      request.disconnectClient();
+    if (data.topicData().isEmpty() && data.acks() != 0 && ProxySelector.isProxied(request)) {
+      refuseEmptyRequest(request);
       return;
     }
     KafkaConnection connection = request.getConnection();
@@ -138,8 +142,8 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         Result refusal = findRefusal(request, data, key, groupId, batch);
         if (refusal != null) {
           callback.accept(refusal);
-        } else if (admission == Admission.REDIRECT) {
-          callback.accept(new Result(Errors.NOT_LEADER_OR_FOLLOWER, null));
+        } else if (!RecordBatches.isTransactional(batch) && ProxySelector.isProxied(request)) {
+          forwardBatch(connection, groupId, batch, rules, callback);
         } else if (!RecordBatches.isTransactional(batch)) {
           submitBatch(request, groupId, batch, rules, null, callback);
         } else if (request.isProtocolV1Write()) {
@@ -161,21 +165,70 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
     pending.completePart();
   }
 
-  /** Other clients' plain batches have epoch -1, and a disconnection could duplicate them. */
-  private Admission admitRequest(KafkaRequest request, ProduceRequestData data) {
-    if (!KafkajsRetryGuard.mayBeFromKafkajs(request) || data.acks() == 0) {
-      return Admission.ACCEPT;
+  /**
+   * kafkajs sends no topic to a broker that it has confused with another, or that an earlier
+   * attempt has selected. It would count a success as that broker's answer to the whole call.
+   */
+  private static void refuseEmptyRequest(KafkaRequest request) {
+    TopicProduceResponse topic = new TopicProduceResponse();
+    topic
+        .partitionResponses()
+        .add(new PartitionProduceResponse().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
+    ProduceResponseData response = new ProduceResponseData();
+    response.responses().add(topic);
+    request.sendResponse(response);
+  }
+
+  private void forwardBatch(
+      KafkaConnection connection,
+      int groupId,
+      byte[] batch,
+      SequenceRules rules,
+      Consumer<Result> callback) {
+    if (batch.length > TopicConfig.MAX_MESSAGE_BYTES_LIMIT) {
+      // No topic accepts it, and it may exceed the size of a native message.
+      callback.accept(
+          new Result(Errors.MESSAGE_TOO_LARGE, "The batch exceeds the limit of max.message.bytes"));
+      return;
     }
-    List<PartitionProduceData> partitions =
-        data.topicData().stream().flatMap(topic -> topic.partitionData().stream()).toList();
-    byte[] batch = partitions.isEmpty() ? new byte[0] : copyBatch(partitions.get(0));
-    return !RecordBatches.hasProducerEpoch(batch)
-        ? Admission.ACCEPT
-        : retryGuard.admitProduce(
-            request,
-            data.topicData().stream().map(TopicProduceData::name).toList(),
-            partitions.size(),
-            /* isIdempotent= */ RecordBatches.getProducerId(batch) >= 0);
+    proxy.forwardOperation(
+        connection,
+        groupId,
+        new AppendBatch(batch, rules.maySkipSequences(), rules.hasUniqueSequences()),
+        /* isIdempotent= */ BatchSequence.fromBatch(batch) != null,
+        result ->
+            callback.accept(
+                new Result(
+                    Errors.forCode(result.errorCode()),
+                    result.errorMessage(),
+                    result.offset(),
+                    result.logStartOffset())));
+  }
+
+  /** The proxy has checked its client's ACLs, and only a transaction has an owner. */
+  private static void appendForwardedBatch(
+      KafkaLoop owner, int groupId, AppendBatch append, Consumer<OperationResult> callback) {
+    SequenceRules rules = new SequenceRules(append.maySkipSequences(), append.hasUniqueSequences());
+    appendBatch(
+        owner,
+        new Write(
+            groupId,
+            append.batch(),
+            null,
+            Peer.ANONYMOUS,
+            rules,
+            /* isProtocolV1= */ false,
+            /* waitsForQuorum= */ true),
+        result ->
+            callback.accept(
+                new OperationResult(
+                    result.error().code(),
+                    result.message(),
+                    result.baseOffset(),
+                    result.startOffset(),
+                    -1,
+                    Leadership.NO_EPOCH,
+                    List.of())));
   }
 
   /** Returns the answer to a batch. A gap behind a batch in doubt closes when that is retried. */
@@ -536,9 +589,6 @@ final class ProduceHandler implements ApiHandler<ProduceRequestData> {
         request.getConnection().close();
       }
       request.completeRequest();
-    } else if (KafkajsRetryGuard.disconnectsOnError(request)
-        && hasError(response, error -> error == Errors.NOT_LEADER_OR_FOLLOWER)) {
-      request.disconnectClient();
     } else {
       request.sendResponse(response);
     }

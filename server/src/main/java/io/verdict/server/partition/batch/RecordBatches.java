@@ -50,11 +50,6 @@ public final class RecordBatches {
     return ByteBuffer.wrap(batch).getLong(PRODUCER_ID);
   }
 
-  /** Accepts a batch that has not been validated. */
-  public static boolean hasProducerEpoch(byte[] batch) {
-    return batch.length >= PRODUCER_EPOCH + Short.BYTES && getProducerEpoch(batch) >= 0;
-  }
-
   public static short getProducerEpoch(byte[] batch) {
     return ByteBuffer.wrap(batch).getShort(PRODUCER_EPOCH);
   }

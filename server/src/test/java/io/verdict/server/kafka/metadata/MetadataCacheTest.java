@@ -43,7 +43,7 @@ class MetadataCacheTest {
         cache.getResponse(
             metadataVersion,
             new MetadataCache.Key(
-                request, VERSION, /* isLibrdkafka= */ false, permittedTopics, Set.of()),
+                request, VERSION, /* isLibrdkafka= */ false, -1, permittedTopics, Set.of()),
             () -> new MetadataResponseData().setControllerId(++createdCount));
     return new MetadataResponseData(new ByteBufferAccessor(body), VERSION).controllerId();
   }
