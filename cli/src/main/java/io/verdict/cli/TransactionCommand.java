@@ -11,6 +11,7 @@ import io.verdict.client.Transaction;
 import io.verdict.client.VerdictAdmin;
 import io.verdict.client.VerdictException;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.PastedText;
 import io.verdict.protocol.transaction.Handle;
 import io.verdict.protocol.transaction.KeyHandle;
@@ -211,7 +212,17 @@ final class TransactionCommand {
       throws IOException {
     checkKey("--transactional-id", transactionalId);
     try (VerdictAdmin admin = client.openAdmin()) {
-      TransactionHandle handle = admin.findLatestTransaction(transactionalId).orElse(null);
+      TransactionHandle handle;
+      try {
+        handle = admin.findLatestTransaction(transactionalId).orElse(null);
+      } catch (VerdictException failure) {
+        if (failure.getErrorCode() != ErrorCode.EXPIRED) {
+          throw failure;
+        }
+        return new OutcomeReport(Answer.UNKNOWN)
+            .addField("detail", failure.getMessage())
+            .printReport(output);
+      }
       if (handle == null) {
         return new OutcomeReport(Answer.NOT_FOUND).printReport(output);
       }

@@ -109,9 +109,11 @@ class HttpIT {
   void answersForPastedTextOrNamesItsAmbiguity() throws Exception {
     String key = "txn2027-550e8400-e29b-41d4-a716-446655440000";
     String handle = ((Committed) producer.commitRecords(key, ORDER)).handle().toString();
-    for (String query : List.of(key, key + " ", "“" + key + "”", "\"" + handle + "\",")) {
+    for (String query : List.of(key, key + " ", "\"" + handle + "\",")) {
       assertThat(broker.findOutcome(query).getField("outcome")).as(query).isEqualTo("COMMITTED");
     }
+    assertThat(broker.findOutcome("“" + key + "”").getField("message"))
+        .contains("similar key [" + key + "]");
     for (String query : List.of(handle.substring(1), "T" + handle.substring(1), handle + "A")) {
       assertThat(broker.findOutcome(query).getField("message")).contains("damaged handle");
       assertThat(cluster.runClientCommand("txn", "lookup", "--key", query).error())
@@ -132,6 +134,25 @@ class HttpIT {
         .contains("CLOSED");
     assertThat(broker.findOutcome(key + " ").getField("message"))
         .isEqualTo("Two keys match: [%s] is COMMITTED, and [%s ] is CLOSED", key, key);
+  }
+
+  @Test
+  void searchAnswersOnlyForTheEnteredKey() throws Exception {
+    producer.commitRecords("Widget Co", ORDER);
+    assertThat(broker.findOutcome("Widget Co. ").getField("message"))
+        .contains("[Widget Co.] is not stored", "similar key [Widget Co]");
+
+    broker.resolveOutcome("key", "Widget Co.");
+    for (String query : List.of("Widget Co.", " Widget Co.")) {
+      assertThat(broker.findOutcome(query).getField("outcome")).as(query).isEqualTo("CLOSED");
+    }
+    for (String key : List.of("ACME Inc.", "\"quoted\"", "a\u200Db")) {
+      producer.commitRecords(key, ORDER);
+      HttpProbe.Reply reply = broker.findOutcome(key + " ");
+      assertThat(reply.getField("outcome")).as(key).isEqualTo("COMMITTED");
+      assertThat(reply.getField("key")).isEqualTo(key);
+      assertThat(reply.getField("note")).contains("without the surrounding whitespace");
+    }
   }
 
   @Test

@@ -280,7 +280,7 @@ class KafkaClientsIT {
     String[] latest = {"txn", "latest", "--transactional-id", "latest"};
     assertThat(cluster.runClientCommand(latest).output()).contains("NOT_FOUND");
     try (KafkaProducer<String, String> producer = clients.openTransactionalProducer("latest")) {
-      assertThat(cluster.runClientCommand(latest).output()).contains("NOT_FOUND");
+      assertThat(cluster.runClientCommand(latest).output()).contains("UNKNOWN");
       beginTransaction(producer, "latest", "committed");
       producer.commitTransaction();
       assertThat(cluster.runClientCommand(latest).output()).contains("COMMITTED", "sequence: 0");
@@ -297,6 +297,8 @@ class KafkaClientsIT {
       producer.abortTransaction();
     }
     try (KafkaProducer<String, String> restarted = clients.openTransactionalProducer("latest")) {
+      assertThat(cluster.runClientCommand(latest).output())
+          .contains("UNKNOWN", "may have committed");
       beginTransaction(restarted, "latest", "restarted");
       assertThat(cluster.runClientCommand(latest).output()).contains("OPEN", "sequence: 1");
     }

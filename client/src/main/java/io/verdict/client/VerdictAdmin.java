@@ -160,6 +160,10 @@ public final class VerdictAdmin implements OutcomeResolver {
    * Returns the handle of the latest transaction of a stock Kafka producer, which exposes none. It
    * covers only the instance that last initialized {@code transactionalId}, and only transactions
    * whose records reached a broker.
+   *
+   * @return empty if {@code transactionalId} was never initialized
+   * @throws VerdictException with {@code EXPIRED} if that instance has no transaction, because an
+   *     earlier instance may have committed one
    */
   public Optional<TransactionHandle> findLatestTransaction(String transactionalId) {
     return awaitCall(() -> findLatestTransactionAsync(transactionalId));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.verdict.client.Committed;
 import io.verdict.client.Transaction;
 import io.verdict.client.VerdictProducer;
+import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.transaction.TransactionHandle;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,13 +37,16 @@ class LatestTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "txn-latest-limits: a shard stores only an id's latest epoch",
-      withExceptions = AssertionError.class)
-  void findsTheCommitAfterARestartOfItsProducer() {
+  void findsNothingForAnUnusedId() {
+    assertThat(clients.waitFor(clients.admin.findLatestTransactionAsync("unused"))).isEmpty();
+  }
+
+  @Test
+  void doesNotDenyTheCommitAfterARestartOfItsProducer() {
     clients.openProducer(TRANSACTIONAL_ID);
 
-    assertFindsTheCommit();
+    clients.assertError(
+        clients.admin.findLatestTransactionAsync(TRANSACTIONAL_ID), ErrorCode.EXPIRED);
   }
 
   @Test

@@ -272,7 +272,7 @@ class LossDeclarationTest {
           clients.admin.findLatestTransactionAsync(transactionalId), ErrorCode.OUTCOME_LOST);
     }
     clients.openProducer("checkout");
-    assertThat(clients.waitFor(clients.admin.findLatestTransactionAsync("checkout"))).isEmpty();
+    clients.assertError(clients.admin.findLatestTransactionAsync("checkout"), ErrorCode.EXPIRED);
   }
 
   @Test

@@ -143,14 +143,16 @@ async function searchOutcome(event) {
   getElement("result").replaceChildren(createElement("p", "muted", "Looking up…"));
   let content;
   try {
-    const { outcome, ...fields } = await fetchJson(`v1/search?query=${query}`, SEARCH_TIMEOUT_MS);
+    const { outcome, note, ...fields } = await fetchJson(`v1/search?query=${query}`, SEARCH_TIMEOUT_MS);
     const [style, explanation] = OUTCOMES[outcome];
     content = [
       createElement("p", "", createBadge(style, outcome), explanation),
+      ...(note ? [createElement("p", "", note)] : []),
       ...(fields.horizon || fields.lost_intervals
         ? [createElement("p", "", "It may have been committed before the horizon or within a lost interval.")]
         : []),
       createElement("dl", "", ...Object.entries(fields).flatMap(formatField)),
+      createElement("p", "muted", `Looked up at ${new Date().toLocaleTimeString()}.`),
     ];
   } catch (error) {
     content = [createElement("p", "", createBadge("warning", "No answer"), error.message)];

@@ -368,8 +368,19 @@ public final class AdminCalls {
                     .producers().stream()
                         .findFirst()
                         .map(producer -> selectLatest(producer.latestTransaction(), open))
-                        .filter(id -> id.sequence() >= 0)
-                        .map(session::toHandle)));
+                        .map(id -> toLatestHandle(transactionalId, id))));
+  }
+
+  /** A shard links no epoch to its predecessor, whose last transaction may have committed. */
+  private TransactionHandle toLatestHandle(String transactionalId, TransactionId latest) {
+    if (latest.sequence() < 0) {
+      throw new VerdictException(
+          ErrorCode.EXPIRED,
+          ("No transaction of transactional.id '%s' is known since it was last initialized, as"
+                  + " epoch %d. A transaction from before that initialization may have committed")
+              .formatted(transactionalId, latest.epoch()));
+    }
+    return Objects.requireNonNull(session.toHandle(latest));
   }
 
   private static TransactionId selectLatest(TransactionId known, List<OpenTransaction> open) {

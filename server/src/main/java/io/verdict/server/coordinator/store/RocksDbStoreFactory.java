@@ -112,6 +112,9 @@ public final class RocksDbStoreFactory implements KeyValueStore.Factory, AutoClo
             .setCompressionOptions(compression)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
+            // Either default would rewrite every permanent key every 30 days.
+            .setPeriodicCompactionSeconds(0)
+            .setTtl(0)
             .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
             // A postponed compaction must not stall a checkpoint.
             .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)

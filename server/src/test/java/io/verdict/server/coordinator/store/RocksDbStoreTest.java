@@ -25,6 +25,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.Env;
+import org.rocksdb.OptionsUtil;
+import org.rocksdb.RocksDBException;
 
 class RocksDbStoreTest {
   private static final long TABLE_ID = 7;
@@ -52,6 +55,20 @@ class RocksDbStoreTest {
         .filteredOn(mapping -> mapping.contains("librocksdbjni"))
         .isNotEmpty()
         .allMatch(mapping -> mapping.endsWith("(deleted)"));
+  }
+
+  /** RocksDB replaces unset options by its defaults, and stores the effective ones. */
+  @Test
+  void rewritesNoTableBecauseOfItsAge() throws IOException, RocksDBException {
+    store.putEntries(TABLE_ID, createEntries());
+    store.flushWrites();
+
+    String path = directory.resolve("shard-0").toString();
+    Path optionsFile = Path.of(path, OptionsUtil.getLatestOptionsFileName(path, Env.getDefault()));
+    assertThat(Files.readAllLines(optionsFile))
+        .map(String::strip)
+        .filteredOn(line -> line.matches("(ttl|periodic_compaction_seconds)=.*"))
+        .containsOnly("ttl=0", "periodic_compaction_seconds=0");
   }
 
   @Test
