@@ -410,8 +410,8 @@
         </property>
       </activation>
       <properties>
-        <!-- One unit test JVM for each 4 cores. -->
-        <forkCount>0.25C</forkCount>
+        <!-- One unit test JVM for each 2 cores. -->
+        <forkCount>0.5C</forkCount>
       </properties>
       <build>
         <plugins>

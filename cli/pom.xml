@@ -13,7 +13,7 @@
   <description>The verdict command.</description>
 
   <properties>
-    <it.fork.count>0.125C</it.fork.count>
+    <it.fork.count>0.25C</it.fork.count>
     <skipTests>false</skipTests>
     <!-- Failsafe ignores -DskipTests. -->
     <skipITs>${skipTests}</skipITs>
@@ -120,7 +120,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each test class runs whole clusters, so it gets 8 cores if there are that many. -->
+          <!-- Each test class runs whole clusters, so it gets 4 cores if there are that many. -->
           <forkCount>${it.fork.count}</forkCount>
           <environmentVariables>
             <VERDICT_SERVER_JAVA_OPTS>-Xms64m -XX:-AlwaysPreTouch</VERDICT_SERVER_JAVA_OPTS>

@@ -10,8 +10,9 @@ import org.junit.jupiter.api.Test;
 class ClusterSimulationTest {
   @Test
   void passesTheFixedSeeds() throws InterruptedException {
+    int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
     SimulationBatch.Summary summary =
-        SimulationBatch.runSeeds(1, 100, 2, /* stopsAtFailure= */ false, result -> {});
+        SimulationBatch.runSeeds(1, 100, threadCount, /* stopsAtFailure= */ false, result -> {});
 
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.simulatedHours()).isGreaterThan(100 / 60.0);
