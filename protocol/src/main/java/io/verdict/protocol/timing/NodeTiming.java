@@ -46,29 +46,6 @@ public record NodeTiming(Timing timing) {
     return timing.getDurableResponseNanos();
   }
 
-  /** Returns the longest interval between an offset's commits at which most such waits see one. */
-  public long getContendedCommitIntervalNanos() {
-    return 3 * getCloseWaitNanos() / 2;
-  }
-
-  /** Returns how long an offset commit waits for another client's commit to supersede it. */
-  public long getContendedCommitTimeoutNanos() {
-    return 4 * getCloseWaitNanos();
-  }
-
-  /** Returns how long after a refusal an equal offset commit counts as the client's retry. */
-  public long getCommitRetryTimeoutNanos() {
-    return 6 * getCloseWaitNanos();
-  }
-
-  /**
-   * Returns how long after a refusal a second equal offset commit may be the retry. A synchronous
-   * caller's next commit arrives later, because its retry waits for the connection's close.
-   */
-  public long getMaxCommitBackoffNanos() {
-    return getCloseWaitNanos();
-  }
-
   /** Returns how long a broker waits for a coordinator's list of groups, through a failover. */
   public long getGroupQueryTimeoutNanos() {
     return 4 * timing.getDurableResponseNanos();

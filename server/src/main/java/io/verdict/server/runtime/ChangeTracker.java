@@ -12,8 +12,7 @@ import java.util.Map;
  * @param <R> the type that identifies a resource
  */
 public final class ChangeTracker<R> {
-  private record Change(
-      long version, long sessionId, long sequence, long previousVersion, long previousSessionId) {}
+  private record Change(long version, long sessionId, long sequence) {}
 
   /** Ordered by version. */
   private final Map<R, Change> changes = new LinkedHashMap<>();
@@ -37,30 +36,9 @@ public final class ChangeTracker<R> {
         && (change.sessionId() != order.sessionId() || change.sequence() > order.sequence());
   }
 
-  /**
-   * Returns whether sessions other than {@code sessionId} made the last two changes, with at most
-   * {@code maxInterval} between them and from the last one to {@code currentVersion}.
-   */
-  public boolean hasRecurringChanges(
-      R resource, long sessionId, long currentVersion, long maxInterval) {
-    Change change = changes.get(resource);
-    return change != null
-        && change.sessionId() != sessionId
-        && change.previousSessionId() != sessionId
-        && change.version() >= currentVersion - maxInterval
-        && change.previousVersion() >= change.version() - maxInterval;
-  }
-
   public void recordChange(R resource, long version, RequestOrder order) {
-    Change previous = changes.remove(resource);
-    changes.put(
-        resource,
-        new Change(
-            version,
-            order.sessionId(),
-            order.sequence(),
-            previous == null ? Long.MIN_VALUE : previous.version(),
-            previous == null ? 0 : previous.sessionId()));
+    changes.remove(resource);
+    changes.put(resource, new Change(version, order.sessionId(), order.sequence()));
     if (changes.size() > maxResourceCount) {
       Iterator<Change> oldest = changes.values().iterator();
       forgottenVersion = oldest.next().version();

@@ -17,6 +17,8 @@ public final class SendTimeBounds {
   /** A moment on the broker, by its monotonic clock and by its metadata. */
   public record Bound(long monotonicNanos, long metadataVersion, int nextGroupId) {}
 
+  private record Arrival(long timeNanos, boolean followsPause) {}
+
   private static final Bound UNKNOWN = new Bound(Long.MIN_VALUE, 0, 0);
 
   private final KafkaLoop loop;
@@ -24,7 +26,7 @@ public final class SendTimeBounds {
   private final long sessionId;
   private final long acceptNanos;
   private final Runnable recordResponseTask = this::recordResponseIfIdle;
-  private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
+  private final Queue<Arrival> queuedArrivals = new ArrayDeque<>();
   private Bound provenBound;
   private Bound arrivalBound;
 
@@ -32,13 +34,7 @@ public final class SendTimeBounds {
   private Bound settledBound = UNKNOWN;
 
   private long sequence;
-  private long arrivalNanos;
-  private long earliestSendNanos = Long.MIN_VALUE;
-
-  /** Becomes {@link #earliestSendNanos} if the connection is open at the active time below. */
-  private long unconfirmedSendNanos = Long.MIN_VALUE;
-
-  private long confirmationActiveNanos = Long.MIN_VALUE;
+  private Arrival arrival = new Arrival(Long.MIN_VALUE, /* followsPause= */ false);
 
   SendTimeBounds(KafkaLoop loop, KafkaConnection connection) {
     this.loop = loop;
@@ -82,21 +78,17 @@ public final class SendTimeBounds {
 
   /** Returns when the running request was received, which is an upper bound of its send time. */
   public long getArrivalNanos() {
-    return arrivalNanos;
+    return arrival.timeNanos();
   }
 
-  /**
-   * Returns a lower bound of the running request's send time that is valid for a pipelined request.
-   * It advances without a wait: to the proven bound at an earlier call that no close has followed.
-   */
-  public long pollEarliestSendNanos() {
-    long activeNanos = loop.getEventLoop().getActiveNanos();
-    if (activeNanos >= confirmationActiveNanos) {
-      earliestSendNanos = unconfirmedSendNanos;
-      unconfirmedSendNanos = provenBound.monotonicNanos();
-      confirmationActiveNanos = activeNanos + getCloseWaitNanos();
-    }
-    return Math.max(earliestSendNanos, settledBound.monotonicNanos());
+  /** Returns whether the running request may have waited in its socket while the broker paused. */
+  public boolean hasArrivedAfterPause() {
+    return arrival.followsPause();
+  }
+
+  /** Returns whether the close of the client's previous connection may still be in transit. */
+  public boolean isNewConnection() {
+    return arrival.timeNanos() <= acceptNanos + getCloseWaitNanos();
   }
 
   /** Returns how many requests the connection has started, including the running one. */
@@ -128,9 +120,19 @@ public final class SendTimeBounds {
 
   /** Waits for the close that follows an abandoned request, and then runs one of the callbacks. */
   public void awaitClose(Runnable onOpen, Runnable onClosed) {
+    awaitClose(getCloseWaitNanos(), onOpen, onClosed);
+  }
+
+  /** As {@link #awaitClose}, but the waits of queued requests overlap. */
+  public void awaitCloseSinceArrival(Runnable onOpen, Runnable onClosed) {
+    long queuedNanos = loop.getEventLoop().getMonotonicNanos() - arrival.timeNanos();
+    awaitClose(Math.max(0, getCloseWaitNanos() - queuedNanos), onOpen, onClosed);
+  }
+
+  private void awaitClose(long delayNanos, Runnable onOpen, Runnable onClosed) {
     loop.getEventLoop()
         .schedule(
-            getCloseWaitNanos(),
+            delayNanos,
             () -> {
               if (connection.isClosed()) {
                 onClosed.run();
@@ -143,15 +145,16 @@ public final class SendTimeBounds {
 
   /** Called before a received request is queued. */
   void recordArrival() {
-    queuedArrivalNanos.add(loop.getEventLoop().getMonotonicNanos());
-    if (connection.isIdle() && !loop.pauses.hasResumedRecently()) {
+    boolean followsPause = loop.pauses.hasResumedRecently();
+    queuedArrivals.add(new Arrival(loop.getEventLoop().getMonotonicNanos(), followsPause));
+    if (connection.isIdle() && !followsPause) {
       arrivalBound = captureBound();
     }
   }
 
   void recordStart() {
     sequence++;
-    arrivalNanos = queuedArrivalNanos.remove();
+    arrival = queuedArrivals.remove();
   }
 
   /** Requests that are read in this iteration were sent before the response. */

@@ -4,7 +4,7 @@ import io.verdict.protocol.security.Operation;
 import io.verdict.server.kafka.common.KafkaTables;
 import io.verdict.server.kafka.connection.AuthorizedOperations;
 import io.verdict.server.kafka.connection.KafkaRequest;
-import io.verdict.server.kafka.group.offsets.OffsetChange;
+import io.verdict.server.kafka.group.offsets.OffsetDeletion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -124,13 +124,12 @@ final class AdminHandler {
               request.sendResponse(response);
             });
     for (String name : names) {
-      new OffsetChange<>(
+      new OffsetDeletion<>(
               loop,
               request,
-              /* commit= */ null,
               name,
               collector.addPart(error -> createDeletionError(name, error.error())),
-              coordinator -> groups -> groups.deleteGroups(client, List.of(name)))
+              groups -> groups.deleteGroups(client, List.of(name)))
           .executeRequest(validator.checkGroup(Operation.DELETE, name));
     }
   }

@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 
 /**
@@ -18,7 +17,7 @@ import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 public final class GroupConflicts {
   private static final int MAX_RESOURCE_COUNT = 100_000;
 
-  /** A tracked resource takes about a quarter of this. */
+  /** A resource takes about a quarter of this in each tracker. */
   private static final int HEAP_LIMIT_BYTES_PER_RESOURCE = 440;
 
   /** A member, by its instance id if it is static and else by its member id. */
@@ -35,75 +34,55 @@ public final class GroupConflicts {
 
   private final Clock clock;
 
-  /** Has hashes, because a refused request may name resources of many kilobytes. */
-  private final ChangeTracker<Long> tracker;
+  /** Earlier coordinators may have changed anything until then. */
+  private final long loadNanos;
 
-  /** With {@code hasRecords}, earlier coordinators may have changed anything until now. */
+  /** The trackers have hashes, because a refused request may name resources of many kilobytes. */
+  private final ChangeTracker<Long> changes;
+
+  private final ChangeTracker<Long> barriers;
+
   GroupConflicts(Clock clock, boolean hasRecords, long heapLimitBytes) {
     this.clock = clock;
-    tracker =
-        new ChangeTracker<>(
-            hasRecords ? clock.getMonotonicNanos() : Long.MIN_VALUE,
-            getMaxResourceCount(heapLimitBytes));
+    loadNanos = hasRecords ? clock.getMonotonicNanos() : Long.MIN_VALUE;
+    int maxResourceCount =
+        (int) Math.min(MAX_RESOURCE_COUNT, heapLimitBytes / HEAP_LIMIT_BYTES_PER_RESOURCE);
+    changes = new ChangeTracker<>(loadNanos, maxResourceCount);
+    barriers = new ChangeTracker<>(loadNanos, maxResourceCount);
   }
 
-  /** Records a request's changes, or throws {@link ConflictException} and records none. */
-  void admitChanges(List<?> resources, RequestOrder order) {
-    if (!tryAdmitChanges(resources, order)) {
-      throw new ConflictException();
-    }
-  }
-
-  /** Records a request's changes, or returns false and records none. */
-  public boolean tryAdmitChanges(List<?> resources, RequestOrder order) {
-    List<Long> hashes = resources.stream().map(GroupConflicts::hashResource).toList();
-    if (hashes.stream().anyMatch(hash -> tracker.hasConflict(hash, order))) {
-      return false;
-    }
-    long nowNanos = clock.getMonotonicNanos();
-    hashes.forEach(hash -> tracker.recordChange(hash, nowNanos, order));
-    return true;
-  }
-
-  /** Admits the records of {@code result}, which must not have been applied, and returns it. */
-  <T> CoordinatorResult<T, CoordinatorRecord> admitRecords(
-      CoordinatorResult<T, CoordinatorRecord> result, RequestOrder order) {
-    admitChanges(listOffsetKeys(result), order);
-    return result;
-  }
-
-  public boolean hasConflict(List<?> resources, RequestOrder order) {
-    return !listConflicts(resources, order).isEmpty();
+  public void recordChanges(List<?> resources, RequestOrder order) {
+    recordResources(changes, resources, order);
   }
 
   /**
-   * Returns whether there are conflicts, and other sessions change each conflicting resource at
-   * least every {@code intervalNanos}.
+   * Marks recorded changes as barriers, which no earlier commit may overwrite even if its caller
+   * still waits. Other changes are concurrent with such a commit, so either order is correct.
    */
-  public boolean hasOnlyRecurringConflicts(
-      List<?> resources, RequestOrder order, long intervalNanos) {
-    long nowNanos = clock.getMonotonicNanos();
-    List<Long> hashes = listConflicts(resources, order);
-    return !hashes.isEmpty()
-        && hashes.stream()
-            .allMatch(
-                hash ->
-                    tracker.hasRecurringChanges(hash, order.sessionId(), nowNanos, intervalNanos));
+  public void recordBarriers(List<?> resources, RequestOrder order) {
+    recordResources(barriers, resources, order);
   }
 
-  private List<Long> listConflicts(List<?> resources, RequestOrder order) {
+  public boolean hasConflict(List<?> resources, RequestOrder order) {
     return resources.stream()
-        .map(GroupConflicts::hashResource)
-        .filter(hash -> tracker.hasConflict(hash, order))
-        .toList();
+        .anyMatch(resource -> changes.hasConflict(hashResource(resource), order));
   }
 
-  public static int getMaxResourceCount(long heapLimitBytes) {
-    return (int) Math.min(MAX_RESOURCE_COUNT, heapLimitBytes / HEAP_LIMIT_BYTES_PER_RESOURCE);
+  public boolean hasLaterBarrier(Object resource, RequestOrder order) {
+    return barriers.hasConflict(hashResource(resource), order);
   }
 
-  public static List<?> listOffsetKeys(CoordinatorResult<?, CoordinatorRecord> result) {
-    return result.records().stream()
+  public boolean precedesLoading(RequestOrder order) {
+    return order.baseVersion() < loadNanos;
+  }
+
+  private void recordResources(ChangeTracker<Long> tracker, List<?> resources, RequestOrder order) {
+    long nowNanos = clock.getMonotonicNanos();
+    resources.forEach(resource -> tracker.recordChange(hashResource(resource), nowNanos, order));
+  }
+
+  public static List<?> listOffsetKeys(List<CoordinatorRecord> records) {
+    return records.stream()
         .map(CoordinatorRecord::key)
         .filter(OffsetCommitKey.class::isInstance)
         .toList();

@@ -3,17 +3,16 @@ package io.verdict.server.kafka.group;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.runtime.Worker;
 import io.verdict.server.kafka.group.membership.JoinBudget;
+import io.verdict.server.kafka.group.membership.JoinEpochs;
 import io.verdict.server.kafka.group.membership.PartitionOwnership;
 import io.verdict.server.kafka.group.membership.PatternResolver;
 import io.verdict.server.kafka.group.membership.SessionTracker;
 import io.verdict.server.kafka.group.membership.StaticMemberIds;
 import io.verdict.server.kafka.group.membership.SubscriptionPatterns;
 import io.verdict.server.kafka.group.offsets.HeapShare;
-import io.verdict.server.kafka.group.offsets.OffsetContention;
 import io.verdict.server.kafka.group.offsets.OffsetOrigins;
 import io.verdict.server.kafka.group.offsets.OffsetRetention;
 import io.verdict.server.kafka.group.offsets.OffsetTransaction;
@@ -21,12 +20,14 @@ import io.verdict.server.kafka.group.offsets.OffsetsClock;
 import io.verdict.server.kafka.group.offsets.OffsetsLog;
 import io.verdict.server.kafka.group.offsets.PendingTransactions;
 import io.verdict.server.kafka.group.offsets.ProducerConnections;
+import io.verdict.server.kafka.group.offsets.TransactionFloors;
 import io.verdict.server.partition.Partition;
 import io.verdict.server.partition.write.KeyedLog;
 import io.verdict.server.partition.write.WriteHandler;
 import io.verdict.server.runtime.LoopContext;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -88,10 +89,11 @@ public final class PartitionCoordinator {
   private final SessionTracker sessions;
   private final JoinBudget joinBudget;
   private final GroupConflicts conflicts;
-  private final OffsetContention contention;
+  private final TransactionFloors floors = new TransactionFloors();
   private final SubscriptionPatterns patterns = new SubscriptionPatterns();
   private final StaticMemberIds staticMemberIds = new StaticMemberIds();
   private final PartitionOwnership ownership;
+  private final JoinEpochs joinEpochs;
   private final OffsetRetention retention;
   private final CoordinatorTimers timers;
   private final PatternResolver resolver;
@@ -130,13 +132,11 @@ public final class PartitionCoordinator {
     this.clock = new OffsetsClock(context.loop());
     this.sessions = new SessionTracker(context.loop());
     this.ownership = new PartitionOwnership(context.loop());
+    this.joinEpochs = new JoinEpochs(ownership);
     this.producerConnections = new ProducerConnections(context.loop());
     this.joinBudget = new JoinBudget(context.loop(), heap::getLimitBytes);
     this.conflicts =
         new GroupConflicts(context.loop(), partition.getLogEndOffset() > 0, heap.getLimitBytes());
-    this.contention =
-        new OffsetContention(
-            context.loop(), new NodeTiming(context.cluster().getTiming()), heap.getLimitBytes());
     this.retention = factory.createRetention(context.cluster(), clock);
     this.timers =
         new CoordinatorTimers(
@@ -171,6 +171,7 @@ public final class PartitionCoordinator {
     groups.onLoaded(topics);
     sessions.finishLoading();
     ownership.finishLoading(sessions.getCheckpointEntries());
+    joinEpochs.finishLoading(sessions.getCheckpointEntries());
     isLoaded = true;
     deleteOffsets(List.copyOf(deletedTopics));
   }
@@ -186,8 +187,12 @@ public final class PartitionCoordinator {
     return conflicts;
   }
 
-  public OffsetContention getContention() {
-    return contention;
+  public TransactionFloors getFloors() {
+    return floors;
+  }
+
+  public JoinEpochs getJoinEpochs() {
+    return joinEpochs;
   }
 
   public ProducerConnections getProducerConnections() {
@@ -347,9 +352,13 @@ public final class PartitionCoordinator {
             reply.sendError(DISK_FULL);
           } else if (admitWrite(reply)) {
             execute(
-                state ->
-                    conflicts.admitRecords(
-                        operation.generateRecords(state), RequestOrder.UNCONDITIONAL),
+                state -> {
+                  CoordinatorResult<T, CoordinatorRecord> result = operation.generateRecords(state);
+                  List<?> keys = GroupConflicts.listOffsetKeys(result.records());
+                  conflicts.recordChanges(keys, RequestOrder.UNCONDITIONAL);
+                  conflicts.recordBarriers(keys, RequestOrder.UNCONDITIONAL);
+                  return result;
+                },
                 transaction,
                 reply);
           }
@@ -426,7 +435,6 @@ public final class PartitionCoordinator {
 
   private void runMaintenance() {
     joinBudget.releaseExpiredReservations();
-    contention.removeExpiredEntries();
     ErrorCode error = partition.getReplica().getAppendError();
     if (!isActive() || error == ErrorCode.NO_QUORUM) {
       // An isolated leader never hears of its successor, and its clients must look for that one.
@@ -437,7 +445,9 @@ public final class PartitionCoordinator {
   }
 
   private void appendCheckpoint() {
-    byte[] checkpoint = sessions.pollCheckpoint(ownership.listCheckpointEntries());
+    Map<String, Long> entries = ownership.listCheckpointEntries();
+    joinEpochs.addCheckpointEntry(entries);
+    byte[] checkpoint = sessions.pollCheckpoint(entries);
     if (checkpoint != null) {
       log.appendCheckpoint(checkpoint, context.loop().getWallClockMillis());
     }
@@ -533,10 +543,14 @@ public final class PartitionCoordinator {
     } finally {
       snapshots.deleteSnapshot(epoch);
     }
+    int deletedGroupEpoch = joinEpochs.getDeletedGroupEpoch();
     if (result.replayRecords()) {
       applyRecords(transactionId, records);
     } else {
       records.forEach(this::trackRecord);
+    }
+    if (joinEpochs.getDeletedGroupEpoch() != deletedGroupEpoch) {
+      appendCheckpoint();
     }
     batches.forEach(batch -> log.appendBatch(batch, transaction));
     CompletableFuture<Void> appendFuture = result.appendFuture();
@@ -573,9 +587,7 @@ public final class PartitionCoordinator {
         transactionId == null
             ? RecordBatch.NO_PRODUCER_ID
             : transactions.addRecord(transactionId, record);
-    if (transactionId != null) {
-      contention.trackTransactionalWrite(transactionId, record);
-    }
+    floors.trackRecord(offset, transactionId, record);
     groups.replay(offset, alias, RecordBatch.NO_PRODUCER_EPOCH, trackRecord(record));
   }
 
@@ -583,13 +595,14 @@ public final class PartitionCoordinator {
   private CoordinatorRecord trackRecord(CoordinatorRecord record) {
     retention.trackRecord(record);
     ownership.trackRecord(record);
+    joinEpochs.trackRecord(record);
     staticMemberIds.trackRecord(record);
     return patterns.trackRecord(record);
   }
 
   private void applyOutcome(TransactionId transactionId, boolean committed) {
     if (!isClosed) {
-      contention.trackOutcome(transactionId, transactions.getOffsetKeys(transactionId), committed);
+      floors.trackOutcome(transactionId, transactions.getOffsetKeys(transactionId), committed);
       transactions
           .removeTransaction(transactionId)
           .ifPresent(

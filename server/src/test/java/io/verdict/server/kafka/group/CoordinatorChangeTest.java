@@ -85,7 +85,7 @@ class CoordinatorChangeTest {
   @ExpectedToFail(
       value = "refused-async-commit-undoes-transaction: the retry equals a deliberate rewind",
       withExceptions = AssertionError.class)
-  void commitRetriedAtTheNextCoordinatorKeepsALaterTransactionsOffset() {
+  void commitWithoutAMembershipThatIsRetriedAtTheNextCoordinatorKeepsALaterTransactionsOffset() {
     fixture.commitOffset(1);
     int previousId = fixture.findCoordinator();
     fixture.getProcess(previousId).pause();

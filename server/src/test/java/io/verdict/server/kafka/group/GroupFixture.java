@@ -299,7 +299,7 @@ public final class GroupFixture {
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // A wrong response type fails the test.
-  <T extends ApiMessage> T exchangeRequest(int nodeId, ApiMessage data, int version) {
+  public <T extends ApiMessage> T exchangeRequest(int nodeId, ApiMessage data, int version) {
     return awaitResult(this.<T>sendRequest(nodeId, data, version));
   }
 
@@ -325,7 +325,7 @@ public final class GroupFixture {
     return joinGroup(10_000);
   }
 
-  Member joinGroup(int sessionTimeoutMillis) {
+  public Member joinGroup(int sessionTimeoutMillis) {
     return joinGroup(sessionTimeoutMillis, "");
   }
 

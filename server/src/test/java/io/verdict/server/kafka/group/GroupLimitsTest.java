@@ -200,6 +200,31 @@ class GroupLimitsTest {
         .doesNotContain(refusedId);
     assertThat(fixture.commitOffset(GroupFixture.createCommit(TOPIC, 2, "short")))
         .isEqualTo(Errors.NONE);
+    assertThatATransactionCanAbortAndContinue();
+  }
+
+  private void assertThatATransactionCanAbortAndContinue() {
+    KafkaTransaction transaction = fixture.openKafkaProducer("id", 60_000);
+    var commit = GroupFixture.createCommit(transaction, Member.NONE, 3);
+    var partition =
+        commit.topics().get(0).partitions().get(0).setCommittedMetadata("€".repeat(4_096));
+    commit
+        .topics()
+        .get(0)
+        .setName("wide")
+        .setPartitions(
+            IntStream.range(0, 50)
+                .mapToObj(index -> partition.duplicate().setPartitionIndex(index))
+                .toList());
+
+    var response = fixture.callCoordinator(commit, 5, GroupFixture::getTransactionalErrorCode);
+
+    assertThat(Errors.forCode(GroupFixture.getTransactionalErrorCode(response)))
+        .isEqualTo(Errors.TRANSACTION_ABORTABLE);
+    KafkaTransaction next = fixture.endTransaction(transaction, /* commit= */ false);
+    assertThat(fixture.sendOffset(next, Member.NONE, 3)).isEqualTo(Errors.NONE);
+    fixture.endTransaction(next, /* commit= */ true);
+    assertThat(fixture.waitForStableOffset()).isEqualTo(3);
   }
 
   @ParameterizedTest

@@ -291,27 +291,17 @@ public final class MembershipHandler {
                         .executeHeartbeat(
                             data,
                             request.getConnection().isJavaClient(),
-                            () -> setHeartbeatInterval(applyHeartbeat(groups, data)));
+                            () -> {
+                              var heartbeat = applyHeartbeat(groups, data);
+                              return data.memberEpoch() == 0
+                                  ? coordinator
+                                      .getJoinEpochs()
+                                      .raiseEpoch(data.groupId(), heartbeat)
+                                  : heartbeat;
+                            });
                   },
                   storeFencing(coordinator, data, result)));
     }
-  }
-
-  /**
-   * librdkafka reconnects if a heartbeat is unanswered for one interval, and then repeats its
-   * commits out of order. So its interval must exceed the wait of an {@link
-   * io.verdict.server.kafka.group.offsets.OffsetChange} ahead of it.
-   */
-  private CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord>
-      setHeartbeatInterval(
-          CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord> result) {
-    if (request.getConnection().isLibrdkafka()) {
-      result
-          .response()
-          .setHeartbeatIntervalMs(
-              GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_DEFAULT);
-    }
-    return result;
   }
 
   private CoordinatorResult<ConsumerGroupHeartbeatResponseData, CoordinatorRecord> applyHeartbeat(
@@ -419,10 +409,12 @@ public final class MembershipHandler {
             .filter(name -> !Strings.isNullOrEmpty(name))
             .map(name -> new GroupConflicts.MemberKey(consumerGroupId, name))
             .toList();
-    if (!coordinator.getConflicts().tryAdmitChanges(keys, order)) {
-      needsWait = !coordinator.getConflicts().hasConflict(keys, orderIfOpen);
+    GroupConflicts conflicts = coordinator.getConflicts();
+    if (conflicts.hasConflict(keys, order)) {
+      needsWait = !conflicts.hasConflict(keys, orderIfOpen);
       throw new GroupConflicts.ConflictException();
     }
+    conflicts.recordChanges(keys, order);
   }
 
   private <T> void callCoordinator(

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the second rule applies to a {@link ClassicMembership}, whose fetches never count. A
  * rejoin reaches the next coordinator in the session checkpoint, until an assignment record carries
- * it. A native transaction must also pass a static member's {@link BufferedOffsetsCheck}.
+ * it.
  */
 public final class PartitionOwnership {
   /** The field of an assignment record that has {@link Rejoin#encodeProgress}. */
@@ -72,8 +72,6 @@ public final class PartitionOwnership {
 
   /** Oldest first. Most members that leave never rejoin, so the size is limited. */
   private final Map<MemberKey, Rejoin> rejoins = new LinkedHashMap<>();
-
-  private final Map<MemberKey, BufferedOffsetsCheck> bufferChecks = new HashMap<>();
 
   private record MemberKey(String groupId, String memberId) {}
 
@@ -134,10 +132,6 @@ public final class PartitionOwnership {
             if (kind == Kind.FENCED || !rejoins.containsKey(key)) {
               startRejoin(key, kind, remainingNanos);
             }
-            if (kind == Kind.DEPARTED && members.containsKey(key)) {
-              // The poll interval is unknown, so no leave counts as a rewind.
-              bufferChecks.put(key, new BufferedOffsetsCheck(clock.getMonotonicNanos(), 0));
-            }
           }
         });
   }
@@ -184,7 +178,6 @@ public final class PartitionOwnership {
       boolean isJavaClient,
       Supplier<CoordinatorResult<T, CoordinatorRecord>> operation) {
     MemberKey key = new MemberKey(request.groupId(), request.memberId());
-    trackStaticMember(key, request);
     CoordinatorResult<T, CoordinatorRecord> result;
     try {
       result = operation.get();
@@ -203,21 +196,11 @@ public final class PartitionOwnership {
     return updateStaleInputTag(key, result);
   }
 
-  /** The check starts at the join, because the Java client does not repeat a lost leave. */
-  private void trackStaticMember(MemberKey key, ConsumerGroupHeartbeatRequestData request) {
-    BufferedOffsetsCheck check = bufferChecks.get(key);
-    long nowNanos = clock.getMonotonicNanos();
-    if (request.memberEpoch() < 0 && check != null) {
-      check.recordLeave(nowNanos);
-    } else if (!members.containsKey(key)) {
-      bufferChecks.remove(key);
-    } else if (request.memberEpoch() == 0
-        && request.instanceId() != null
-        && (check == null || !check.completeResubscription())) {
-      bufferChecks.keySet().retainAll(members.keySet());
-      long pollIntervalNanos = TimeUnit.MILLISECONDS.toNanos(request.rebalanceTimeoutMs());
-      bufferChecks.put(key, new BufferedOffsetsCheck(nowNanos, pollIntervalNanos));
-    }
+  /** Returns the member's latest assignment record, which the caller must not change. */
+  @Nullable ConsumerGroupCurrentMemberAssignmentValue findAssignment(
+      String groupId, String memberId) {
+    Member member = members.get(new MemberKey(groupId, memberId));
+    return member == null ? null : member.assignment();
   }
 
   /** Returns whether the member was fenced, and only the checkpoint records that. */
@@ -261,8 +244,7 @@ public final class PartitionOwnership {
    *
    * @throws org.apache.kafka.common.errors.IllegalGenerationException if the transaction must abort
    */
-  public void validateCommit(
-      TransactionId transactionId, TxnOffsetCommitRequestData request, boolean isNative) {
+  public void validateCommit(TransactionId transactionId, TxnOffsetCommitRequestData request) {
     MemberKey key = new MemberKey(request.groupId(), request.memberId());
     if (!members.containsKey(key) && !rejoins.containsKey(key)) {
       return;
@@ -275,11 +257,7 @@ public final class PartitionOwnership {
             partition.committedOffset());
       }
     }
-    BufferedOffsetsCheck check =
-        isNative && request.groupInstanceId() != null ? bufferChecks.get(key) : null;
     if ((members.containsKey(key) && !getOwnedPartitions(key).containsAll(offsets.keySet()))
-        || (check != null
-            && !check.admitOffsets(transactionId, offsets.keySet(), clock.getMonotonicNanos()))
         || !admitAfterRejoin(key, transactionId, offsets)) {
       throw Errors.ILLEGAL_GENERATION.exception();
     }
@@ -341,8 +319,8 @@ public final class PartitionOwnership {
         new ConsumerGroupCurrentMemberAssignmentKey()
             .setGroupId(key.groupId())
             .setMemberId(key.memberId());
-    Member member = members.get(key);
-    ConsumerGroupCurrentMemberAssignmentValue latest = member == null ? null : member.assignment();
+    ConsumerGroupCurrentMemberAssignmentValue latest =
+        findAssignment(key.groupId(), key.memberId());
     for (CoordinatorRecord record : result.records()) {
       if (recordKey.equals(record.key()) && record.value() != null) {
         latest = (ConsumerGroupCurrentMemberAssignmentValue) record.value().message();

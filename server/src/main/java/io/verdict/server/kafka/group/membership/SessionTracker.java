@@ -46,7 +46,10 @@ public final class SessionTracker {
 
   /** The stored form. The tag is the format version. */
   sealed interface Checkpoint {
-    /** The remaining time by timer key or rejoin key. Readers ignore unknown keys. */
+    /**
+     * The remaining time by timer key or rejoin key, and the entry of {@link JoinEpochs}. Readers
+     * ignore unknown keys.
+     */
     @Tag(1)
     record Version1(Map<String, Long> remainingNanos) implements Checkpoint {}
   }
@@ -99,7 +102,7 @@ public final class SessionTracker {
   }
 
   /** Returns a checkpoint that the caller must append, or null if the last one still holds. */
-  public byte @Nullable [] pollCheckpoint(Map<String, Long> rejoinEntries) {
+  public byte @Nullable [] pollCheckpoint(Map<String, Long> otherEntries) {
     long nowNanos = clock.getMonotonicNanos();
     endedSessions.values().removeIf(endNanos -> nowNanos - endNanos > ENDED_RETENTION_NANOS);
     Map<String, Long> remainingNanos = new TreeMap<>();
@@ -111,7 +114,7 @@ public final class SessionTracker {
             remainingNanos.put(key, session.deadlineNanos() - nowNanos);
           }
         });
-    remainingNanos.putAll(rejoinEntries);
+    remainingNanos.putAll(otherEntries);
     if (remainingNanos.equals(storedRemainingNanos)) {
       return null;
     }

@@ -37,7 +37,6 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 
 /** Serves one request that commits, fetches or deletes offsets outside a transaction. */
 public final class OffsetHandler {
@@ -69,23 +68,7 @@ public final class OffsetHandler {
         new Reply<>(
             result -> request.sendResponse(response.merge(result).build().data()),
             error -> OffsetCommitRequest.getErrorResponse(data, error.error()));
-    new OffsetChange<>(
-            loop,
-            request,
-            data,
-            data.groupId(),
-            reply,
-            coordinator ->
-                groups -> {
-                  OffsetCommitRequestTopic topic = data.topics().get(0);
-                  coordinator.admitOffset(
-                      new OffsetCommitKey()
-                          .setGroup(data.groupId())
-                          .setTopic(topic.name())
-                          .setPartition(topic.partitions().get(0).partitionIndex()));
-                  return groups.commitOffset(client, data);
-                })
-        .executeRequest(refusal);
+    new OffsetCommit(loop, request, data, reply).executeRequest(refusal);
   }
 
   private void removeInvalidPartitions(
@@ -260,13 +243,8 @@ public final class OffsetHandler {
         new Reply<>(
             result -> request.sendResponse(addErrors(result, errorsByTopic)),
             error -> new OffsetDeleteResponseData().setErrorCode(error.error().code()));
-    new OffsetChange<>(
-            loop,
-            request,
-            /* commit= */ null,
-            data.groupId(),
-            reply,
-            coordinator -> groups -> groups.deleteOffsets(client, data))
+    new OffsetDeletion<>(
+            loop, request, data.groupId(), reply, groups -> groups.deleteOffsets(client, data))
         .executeRequest(refusal);
   }
 

@@ -3,6 +3,7 @@ package io.verdict.server.kafka.group.offsets;
 import com.google.common.base.Ascii;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.RequestOrder;
+import io.verdict.protocol.ThrottledLog;
 import io.verdict.protocol.message.BrokerMessage.ConsumerOffset;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsets;
 import io.verdict.protocol.message.BrokerMessage.WriteOffsetsResponse;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
@@ -46,6 +48,12 @@ public final class TransactionalOffsetHandler {
   private static final int NATIVE_API_VERSION = 6;
 
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
+
+  /** The errors of {@link OffsetsBudget} and of {@link OffsetsLog}'s limit on one change. */
+  private static final Set<Errors> SIZE_ERRORS =
+      Set.of(Errors.POLICY_VIOLATION, Errors.INVALID_COMMIT_OFFSET_SIZE);
+
+  private static final ThrottledLog REFUSALS = new ThrottledLog(TransactionalOffsetHandler.class);
 
   private final GroupLoop loop;
 
@@ -114,7 +122,6 @@ public final class TransactionalOffsetHandler {
         data,
         new OffsetTransaction(id, producer.getTimeoutMillis(), /* watchesProducer= */ false),
         request.isValidTransactionTimeout(producer.timeoutSeconds()),
-        /* isNative= */ false,
         precondition,
         response -> {
           // Protocol V1 registers its transaction in AddOffsetsToTxn.
@@ -154,9 +161,9 @@ public final class TransactionalOffsetHandler {
     shards.registerTransaction(
         new TransactionRegistration(id, /* hasWrites= */ false, groupIds, timeoutMillis),
         error -> {
-          if (error == ErrorCode.DISK_FULL) {
-            sendError(request, data, Errors.TRANSACTION_ABORTABLE);
-          } else if (error == ErrorCode.NO_QUORUM || error == ErrorCode.OVERLOADED) {
+          if (error == ErrorCode.DISK_FULL
+              || error == ErrorCode.NO_QUORUM
+              || error == ErrorCode.OVERLOADED) {
             sendError(request, data, Errors.COORDINATOR_NOT_AVAILABLE);
           } else {
             sendResponse(request, response);
@@ -173,12 +180,23 @@ public final class TransactionalOffsetHandler {
     for (TxnOffsetCommitResponseTopic topic : response.topics()) {
       for (TxnOffsetCommitResponsePartition partition : topic.partitions()) {
         Errors error = Errors.forCode(partition.errorCode());
-        partition.setErrorCode(
-            request.encodeTransactionError(
-                error == PartitionCoordinator.DISK_FULL ? Errors.TRANSACTION_ABORTABLE : error));
+        partition.setErrorCode(request.encodeTransactionError(convertError(request, error)));
       }
     }
     request.sendResponse(response);
+  }
+
+  /** The Java producer treats an error that it does not expect as fatal; librdkafka aborts. */
+  private static Errors convertError(KafkaRequest request, Errors error) {
+    if (SIZE_ERRORS.contains(error) && !request.isProtocolV1Write()) {
+      REFUSALS.logEvent(
+          () ->
+              "Refusing a transaction's offsets at a size limit of %s: clientId=%s, error=%s"
+                  .formatted(OffsetsTopic.NAME, request.getHeader().clientId(), error.name()));
+      return Errors.TRANSACTION_ABORTABLE;
+    }
+    // Spring Kafka skips a record after ten aborts, so a full disk must be retriable.
+    return error == PartitionCoordinator.DISK_FULL ? Errors.COORDINATOR_NOT_AVAILABLE : error;
   }
 
   public void writeOffsets(Connection connection, WriteOffsets request) {
@@ -209,7 +227,6 @@ public final class TransactionalOffsetHandler {
             loop.getContext().cluster().getMetadata().getClusterVersion() >= Versions.V3),
         request.timeoutMillis() >= 0
             && request.timeoutMillis() <= Limits.MAX_TRANSACTION_TIMEOUT_MILLIS,
-        /* isNative= */ true,
         coordinator -> {},
         sink);
   }
@@ -219,7 +236,6 @@ public final class TransactionalOffsetHandler {
       TxnOffsetCommitRequestData data,
       OffsetTransaction transaction,
       boolean isValidTimeout,
-      boolean isNative,
       Consumer<PartitionCoordinator> precondition,
       Consumer<TxnOffsetCommitResponseData> sink) {
     RequestValidator validator = new RequestValidator(loop.getContext(), client.principalName());
@@ -255,7 +271,8 @@ public final class TransactionalOffsetHandler {
                 groups -> {
                   precondition.accept(coordinator);
                   var commit = groups.commitTransactionalOffset(client, data);
-                  coordinator.getOwnership().validateCommit(transaction.id(), data, isNative);
+                  coordinator.getOwnership().validateCommit(transaction.id(), data);
+                  TransactionFloors.addFloors(commit.records(), data.memberId());
                   return commit;
                 },
                 result));

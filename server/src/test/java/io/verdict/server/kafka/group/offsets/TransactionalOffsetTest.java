@@ -28,13 +28,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionalOffsetTest {
   private static final short UNSTABLE = Errors.UNSTABLE_OFFSET_COMMIT.code();
@@ -61,13 +61,16 @@ class TransactionalOffsetTest {
   }
 
   @Test
-  void refusesOffsetsAbortablyOnFullDisks() {
+  void refusesOffsetsRetriablyOnFullDisks() {
     KafkaTransaction transaction = writeOffset(openProducer(), 10);
 
     fixture.fillDisks();
 
-    assertThat(fixture.sendOffset(transaction, Member.NONE, 11))
-        .isEqualTo(Errors.TRANSACTION_ABORTABLE);
+    TxnOffsetCommitResponseData response =
+        fixture.exchangeRequest(
+            fixture.findCoordinator(), GroupFixture.createCommit(transaction, Member.NONE, 11), 5);
+    assertThat(Errors.forCode(GroupFixture.getTransactionalErrorCode(response)))
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
   }
 
   @Test
@@ -308,7 +311,7 @@ class TransactionalOffsetTest {
     assertAborted(commitTwoOffsets(producer, stale, current, 1), "ILLEGAL_GENERATION");
   }
 
-  /** Epochs restart in a recreated group, so a member's stale epoch can exceed its current one. */
+  /** Generations restart in a recreated classic group, so a stale one can be the higher one. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void abortsNativeTransactionWithAStaleGenerationAboveTheCurrentOne(int secondPartition) {
@@ -373,19 +376,14 @@ class TransactionalOffsetTest {
     if (!isLeaveLost) {
       sendStaticHeartbeat(-2);
     }
-    assertThat(sendStaticHeartbeat(0)).isEqualTo(staticMemberEpoch);
+    sendStaticHeartbeat(0);
 
     assertRefused(fixture.awaitResult(producer.commitTransactionAsync(transaction)));
   }
 
   @Test
-  void refusesEachPartitionOfARejoinedStaticMemberOnce() {
+  void commitsTransactionsThatBeginAfterARejoin() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
-    rejoinStaticMember();
-    assertRefused(commitAfterOnePoll(producer, 0));
-    rejoinStaticMember();
-    assertRefused(commitAfterOnePoll(producer, 1));
-    assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
 
     rejoinStaticMember();
 
@@ -403,9 +401,6 @@ class TransactionalOffsetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "native-static-resubscription-in-retry-duplicates: it looks like the rewind",
-      withExceptions = AssertionError.class)
   void refusesATransactionAcrossAStaticMembersResubscriptionAfterARefusal() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
     assertRefused(commitAcrossARejoin(producer));
@@ -425,20 +420,19 @@ class TransactionalOffsetTest {
   }
 
   @Test
-  void refusesATransactionAcrossARejoinAfterARefusalByTheNextCoordinator() {
+  void refusesATransactionAcrossARejoinAndAFailover() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
-    rejoinStaticMember();
-    fixture.simulator.runFor(Duration.ofSeconds(2));
+    Transaction transaction = producer.beginTransaction();
+    sendStaticOffset(producer, transaction, 0, 10);
+    staticMemberEpoch = sendStaticHeartbeat(0);
     fixture.failOverCoordinator();
-    assertRefused(commitAfterOnePoll(producer, 0));
+    sendStaticOffset(producer, transaction, 0, 11);
 
-    assertRefused(commitAcrossARejoin(producer));
+    assertRefused(fixture.awaitResult(producer.commitTransactionAsync(transaction)));
+    assertThat(commitAfterOnePoll(producer, 0)).isInstanceOf(Committed.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "native-static-replacement-duplicates: the join is that of an unknown member",
-      withExceptions = AssertionError.class)
   void refusesATransactionAcrossAReplacementOfItsStaticMember() {
     VerdictProducer<String, String> producer = openProducerOfStaticMember();
     Transaction transaction = producer.beginTransaction();
@@ -463,7 +457,7 @@ class TransactionalOffsetTest {
   private static void assertRefused(Outcome outcome) {
     assertThat(outcome)
         .isInstanceOfSatisfying(
-            Aborted.class, aborted -> assertThat(aborted.detail()).contains("ILLEGAL_GENERATION"));
+            Aborted.class, aborted -> assertThat(aborted.detail()).contains("STALE_MEMBER_EPOCH"));
   }
 
   private VerdictProducer<String, String> openProducerOfStaticMember() {
@@ -504,7 +498,7 @@ class TransactionalOffsetTest {
 
   private void rejoinStaticMember() {
     sendStaticHeartbeat(-2);
-    assertThat(sendStaticHeartbeat(0)).isEqualTo(staticMemberEpoch);
+    staticMemberEpoch = sendStaticHeartbeat(0);
   }
 
   /** Joins with epoch 0, or leaves with epoch -2. Returns the member's new epoch. */
