@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -36,8 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Starts a cluster on the data directories of each release. {@code -Dwrite.release=VERSION} first
- * writes this version's archive.
+ * Starts a cluster on the data directories of each release, and on its restored backup. {@code
+ * -Dwrite.release=VERSION} first writes this version's two archives.
  */
 class ReleasedDataIT {
   private static final Path ARCHIVE_DIRECTORY = Path.of("src/test/released-data");
@@ -45,20 +46,38 @@ class ReleasedDataIT {
   /** Nodes store their peers' addresses, so these are outside the ports of {@link FreePorts}. */
   private static final int WRITER_BASE_PORT = 9670;
 
+  /** Set in the handles of a cluster that 0.3.0 recovered from one controller and one broker. */
+  private static final String RECOVERED_PROPERTY = "recovered";
+
   @BeforeAll
   static void writeArchiveIfRequested() throws IOException {
     String version = System.getProperty("write.release");
     if (version == null) {
       return;
     }
-    Path archive = Files.createDirectories(ARCHIVE_DIRECTORY).resolve(version + ".zip");
-    Files.deleteIfExists(archive);
     try (TestCluster cluster =
-            TestCluster.createCluster(CONTROLLER_COUNT, BROKER_COUNT, WRITER_BASE_PORT, Map.of());
-        FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
+        TestCluster.createCluster(CONTROLLER_COUNT, BROKER_COUNT, WRITER_BASE_PORT, Map.of())) {
       cluster.processes().startCluster();
-      new ReleasedDataWriter(cluster).writeData();
-      copyData(cluster.directory(), zip.getPath("/"));
+      ReleasedDataWriter writer = new ReleasedDataWriter(cluster);
+      writer.writeData();
+      writeArchive(
+          cluster,
+          version + ".zip",
+          name -> name.matches("node-\\d+/data/.*") && !name.contains("/LOG"));
+      writer.writeBackup();
+      writeArchive(
+          cluster,
+          version + "-backup.zip",
+          name -> name.startsWith(LocalBackup.DIRECTORY_NAME + "/"));
+    }
+  }
+
+  private static void writeArchive(
+      TestCluster cluster, String fileName, Predicate<String> isIncluded) throws IOException {
+    Path archive = ARCHIVE_DIRECTORY.resolve(fileName);
+    Files.deleteIfExists(archive);
+    try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
+      copyFiles(cluster.directory(), zip.getPath("/"), isIncluded.or(HANDLES_FILE::equals));
     }
   }
 
@@ -74,12 +93,20 @@ class ReleasedDataIT {
     try (TestCluster cluster =
             TestCluster.createCluster(CONTROLLER_COUNT, BROKER_COUNT, basePort, Map.of());
         FileSystem zip = FileSystems.newFileSystem(archive)) {
-      copyData(zip.getPath("/"), cluster.directory());
+      copyFiles(zip.getPath("/"), cluster.directory(), name -> true);
+      LocalBackup backup = new LocalBackup(cluster);
+      boolean isBackup = Files.exists(backup.getDirectory());
+      if (isBackup) {
+        cluster.processes().nodes().forEach(backup::restorePart);
+      }
       Properties handles = new Properties();
       try (Reader reader = Files.newBufferedReader(cluster.directory().resolve(HANDLES_FILE))) {
         handles.load(reader);
       }
       cluster.processes().startCluster();
+      if (isBackup) {
+        cluster.acknowledgeLoss();
+      }
 
       new ReleasedVersion2Data(cluster, handles).checkData();
       for (String phase : PHASES) {
@@ -88,7 +115,7 @@ class ReleasedDataIT {
             cluster, phase, name -> Handle.parse(handles.getProperty(phase + "." + name)));
         checkGroupOffset(cluster, phase + "-direct", phase, 1);
         checkGroupOffset(cluster, phase + "-transactional", phase, 3);
-        checkNewCommits(cluster, phase);
+        checkNewCommits(cluster, phase, isBackup || handles.containsKey(RECOVERED_PROPERTY));
         assertThat(cluster.runClientCommand("user", "list").output()).contains(phase);
         assertThat(cluster.runClientCommand("acl", "list").output()).contains("User:" + phase);
       }
@@ -139,7 +166,7 @@ class ReleasedDataIT {
     }
   }
 
-  private static void checkNewCommits(TestCluster cluster, String phase) {
+  private static void checkNewCommits(TestCluster cluster, String phase, boolean mayHaveOffsetGap) {
     Map<String, Object> properties = cluster.createClientProperties();
     properties.put("transactional.id", phase);
     try (VerdictProducer<String, String> producer =
@@ -148,7 +175,9 @@ class ReleasedDataIT {
       assertThat(producer.commitRecords(phase + ".new-key", records))
           .isInstanceOfSatisfying(
               Committed.class,
-              committed -> assertThat(committed.positions().get(0).offset()).isEqualTo(6));
+              committed ->
+                  assertThat(committed.positions().get(0).offset())
+                      .isBetween(6L, mayHaveOffsetGap ? Long.MAX_VALUE : 6L));
       assertThat(producer.commitRecords(phase + ".committed-key", records))
           .isInstanceOfSatisfying(
               Committed.class, committed -> assertThat(committed.duplicate()).isTrue());
@@ -157,12 +186,12 @@ class ReleasedDataIT {
     }
   }
 
-  /** Copies the handles and the data directories, without RocksDB's diagnostic logs. */
-  private static void copyData(Path source, Path target) throws IOException {
+  private static void copyFiles(Path source, Path target, Predicate<String> isIncluded)
+      throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         String name = source.relativize(file).toString();
-        if (name.equals(HANDLES_FILE) || (name.contains("/data/") && !name.contains("/LOG"))) {
+        if (isIncluded.test(name)) {
           MoreFiles.createParentDirectories(target.resolve(name));
           Files.copy(file, target.resolve(name));
         }

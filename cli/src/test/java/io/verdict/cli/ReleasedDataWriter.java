@@ -50,6 +50,7 @@ final class ReleasedDataWriter {
     ReleasedVersion2Data version2Data = new ReleasedVersion2Data(cluster, handles);
     version2Data.writeTopics();
     version2Data.declareLoss();
+    writeDeletedTopic();
     for (String phase : PHASES) {
       try (VerdictAdmin admin = cluster.openAdmin();
           VerdictProducer<String, String> producer = openProducer(phase)) {
@@ -72,6 +73,27 @@ final class ReleasedDataWriter {
     }
     try (Writer writer = Files.newBufferedWriter(cluster.directory().resolve(HANDLES_FILE))) {
       handles.store(writer, null);
+    }
+  }
+
+  /** Starts the cluster again, decides the open transaction, and backs the cluster up. */
+  void writeBackup() throws IOException {
+    cluster.processes().startCluster();
+    try (VerdictAdmin admin = cluster.openAdmin()) {
+      assertThat(admin.resolveOutcome(Handle.parse(handles.getProperty("logged.open"))))
+          .isInstanceOf(Aborted.class);
+    }
+    cluster.processes().stopCluster();
+    cluster.processes().nodes().forEach(new LocalBackup(cluster)::createPart);
+  }
+
+  private void writeDeletedTopic() {
+    try (VerdictAdmin admin = cluster.openAdmin();
+        VerdictProducer<String, String> producer = openProducer("deleted")) {
+      admin.createTopic("deleted", 1, Map.of());
+      assertThat(producer.commitTransaction(writeRecord(producer, "deleted", "committed")))
+          .isInstanceOf(Committed.class);
+      admin.deleteTopic("deleted");
     }
   }
 

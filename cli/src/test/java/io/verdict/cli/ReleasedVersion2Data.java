@@ -66,7 +66,7 @@ record ReleasedVersion2Data(TestCluster cluster, Properties handles) {
   void declareLoss() throws IOException {
     cluster.processes().killCluster();
     for (LocalNode node : cluster.processes().nodes()) {
-      runBackupCommand("create", node);
+      new LocalBackup(cluster).createPart(node);
     }
     cluster.processes().startCluster();
     try (VerdictProducer<String, String> producer = openProducer()) {
@@ -76,10 +76,11 @@ record ReleasedVersion2Data(TestCluster cluster, Properties handles) {
     cluster.processes().killCluster();
     for (LocalNode node : cluster.processes().nodes()) {
       MoreFiles.deleteRecursively(node.getDataDirectory());
-      runBackupCommand("restore --node-id=" + node.config().nodeId(), node);
+      new LocalBackup(cluster).restorePart(node);
     }
-    MoreFiles.deleteRecursively(cluster.directory().resolve("backup"));
+    MoreFiles.deleteRecursively(new LocalBackup(cluster).getDirectory());
     cluster.processes().startCluster();
+    cluster.acknowledgeLoss();
   }
 
   void checkData() {
@@ -103,16 +104,6 @@ record ReleasedVersion2Data(TestCluster cluster, Properties handles) {
   private List<ConsumerRecord<String, String>> readCompactedRecords() {
     return new StockClients(cluster)
         .readPartition(COMPACTED, Long.parseLong(handles.getProperty(COMPACTED_END_OFFSET)));
-  }
-
-  private void runBackupCommand(String subcommand, LocalNode node) {
-    TestCluster.CommandResult result =
-        TestCluster.runCommand(
-            "backup %s --backup-dir=%s --data-dir=%s"
-                .formatted(
-                    subcommand, cluster.directory().resolve("backup"), node.getDataDirectory())
-                .split(" "));
-    assertThat(result.exitCode()).as(result.error()).isZero();
   }
 
   private static Committed commitRecord(
