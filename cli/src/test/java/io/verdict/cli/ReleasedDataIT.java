@@ -5,6 +5,7 @@ import static io.verdict.cli.ReleasedDataWriter.CONTROLLER_COUNT;
 import static io.verdict.cli.ReleasedDataWriter.HANDLES_FILE;
 import static io.verdict.cli.ReleasedDataWriter.PHASES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.io.MoreFiles;
@@ -108,14 +109,16 @@ class ReleasedDataIT {
         cluster.acknowledgeLoss();
       }
 
+      boolean followsLoss = isBackup || handles.containsKey(RECOVERED_PROPERTY);
       new ReleasedVersion2Data(cluster, handles).checkData();
       for (String phase : PHASES) {
         checkRecords(cluster, phase);
         checkOutcomes(
             cluster, phase, name -> Handle.parse(handles.getProperty(phase + "." + name)));
+        checkLatestTransaction(cluster, phase + "-stock", followsLoss);
         checkGroupOffset(cluster, phase + "-direct", phase, 1);
         checkGroupOffset(cluster, phase + "-transactional", phase, 3);
-        checkNewCommits(cluster, phase, isBackup || handles.containsKey(RECOVERED_PROPERTY));
+        checkNewCommits(cluster, phase, followsLoss);
         assertThat(cluster.runClientCommand("user", "list").output()).contains(phase);
         assertThat(cluster.runClientCommand("acl", "list").output()).contains("User:" + phase);
       }
@@ -127,7 +130,7 @@ class ReleasedDataIT {
   }
 
   private static void checkRecords(TestCluster cluster, String phase) {
-    assertThat(new StockClients(cluster).readPartition(new TopicPartition(phase, 0), 6))
+    assertThat(new StockClients(cluster).readToOffset(new TopicPartition(phase, 0), 6))
         .extracting(ConsumerRecord::offset, ConsumerRecord::value)
         .containsExactly(
             tuple(0L, "committed"),
@@ -151,8 +154,19 @@ class ReleasedDataIT {
       for (String name : List.of("aborted", "open", "closed-key")) {
         assertThat(admin.resolveOutcome(handles.apply(name))).as(name).isInstanceOf(Aborted.class);
       }
-      assertThat(admin.resolveOutcome(admin.findLatestTransaction(phase + "-stock").orElseThrow()))
-          .isInstanceOf(Committed.class);
+    }
+  }
+
+  private static void checkLatestTransaction(
+      TestCluster cluster, String transactionalId, boolean followsLoss) {
+    try (VerdictAdmin admin = cluster.openAdmin()) {
+      if (followsLoss) {
+        assertThatThrownBy(() -> admin.findLatestTransaction(transactionalId))
+            .hasMessageContaining("OUTCOME_LOST");
+      } else {
+        assertThat(admin.resolveOutcome(admin.findLatestTransaction(transactionalId).orElseThrow()))
+            .isInstanceOf(Committed.class);
+      }
     }
   }
 
@@ -166,7 +180,7 @@ class ReleasedDataIT {
     }
   }
 
-  private static void checkNewCommits(TestCluster cluster, String phase, boolean mayHaveOffsetGap) {
+  private static void checkNewCommits(TestCluster cluster, String phase, boolean followsLoss) {
     Map<String, Object> properties = cluster.createClientProperties();
     properties.put("transactional.id", phase);
     try (VerdictProducer<String, String> producer =
@@ -177,7 +191,7 @@ class ReleasedDataIT {
               Committed.class,
               committed ->
                   assertThat(committed.positions().get(0).offset())
-                      .isBetween(6L, mayHaveOffsetGap ? Long.MAX_VALUE : 6L));
+                      .isBetween(6L, followsLoss ? Long.MAX_VALUE : 6L));
       assertThat(producer.commitRecords(phase + ".committed-key", records))
           .isInstanceOfSatisfying(
               Committed.class, committed -> assertThat(committed.duplicate()).isTrue());

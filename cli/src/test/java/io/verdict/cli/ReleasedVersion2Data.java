@@ -93,7 +93,7 @@ record ReleasedVersion2Data(TestCluster cluster, Properties handles) {
   }
 
   private void checkTopics() {
-    assertThat(new StockClients(cluster).readPartition(DEFERRED, 3))
+    assertThat(new StockClients(cluster).readToOffset(DEFERRED, 3))
         .extracting(ConsumerRecord::offset, ConsumerRecord::value)
         .containsExactly(tuple(1L, "fast"), tuple(2L, "slow"));
     assertThat(readCompactedRecords())
@@ -103,7 +103,7 @@ record ReleasedVersion2Data(TestCluster cluster, Properties handles) {
 
   private List<ConsumerRecord<String, String>> readCompactedRecords() {
     return new StockClients(cluster)
-        .readPartition(COMPACTED, Long.parseLong(handles.getProperty(COMPACTED_END_OFFSET)));
+        .readToOffset(COMPACTED, Long.parseLong(handles.getProperty(COMPACTED_END_OFFSET)));
   }
 
   private static Committed commitRecord(

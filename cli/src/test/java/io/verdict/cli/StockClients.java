@@ -104,6 +104,11 @@ record StockClients(TestCluster cluster) {
   /** Waits until the end offset is {@code endOffset}, and returns all records before it. */
   List<ConsumerRecord<String, String>> readPartition(TopicPartition partition, long endOffset) {
     waitForEndOffset(partition, endOffset);
+    return readToOffset(partition, endOffset);
+  }
+
+  /** Returns the records before {@code endOffset}, and any later ones that arrive with them. */
+  List<ConsumerRecord<String, String>> readToOffset(TopicPartition partition, long endOffset) {
     try (KafkaConsumer<String, String> consumer = openConsumer(Map.of())) {
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);

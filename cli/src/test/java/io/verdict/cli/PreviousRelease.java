@@ -1,0 +1,43 @@
+package io.verdict.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the programs that .ci/build-previous-release has built. */
+final class PreviousRelease {
+  static final String DIRECTORY_VARIABLE = "VERDICT_PREVIOUS_RELEASE";
+  static final int CLUSTER_VERSION = 3;
+
+  private final Path logDirectory;
+
+  PreviousRelease(Path logDirectory) {
+    this.logDirectory = logDirectory;
+  }
+
+  /** Runs {@code verdict}, and returns its output if it succeeds. */
+  String runCommand(String... arguments) throws IOException, InterruptedException {
+    return runProgram("bin/verdict", arguments);
+  }
+
+  String runProgram(String path, String... arguments) throws IOException, InterruptedException {
+    try (JavaProcess process = startProgram(path, arguments)) {
+      process.waitForSuccess();
+      return process.readOutput();
+    }
+  }
+
+  JavaProcess startProgram(String path, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(System.getenv(DIRECTORY_VARIABLE) + "/" + path));
+    command.addAll(List.of(arguments));
+    Path logFile = Files.createTempFile(logDirectory, arguments[0], ".log");
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    // These JVMs are short-lived and share few cores, so optimizing compilation only delays them.
+    builder.environment().put("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
+    return new JavaProcess(builder.start(), logFile);
+  }
+}
