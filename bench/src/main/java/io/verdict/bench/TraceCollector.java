@@ -13,7 +13,6 @@ import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.netty.NettyLoop;
 import io.verdict.protocol.netty.NettyNetwork;
 import io.verdict.protocol.security.Credentials;
@@ -111,7 +110,7 @@ final class TraceCollector implements AutoCloseable {
     }
 
     void sendRequest(int period) {
-      if (connection.isOpen() && connection.supportsVersion(Versions.V2)) {
+      if (connection.isOpen()) {
         isPolling = true;
         requestNanos = System.nanoTime();
         connection.send(new TraceMessage.TakeTrace(period));

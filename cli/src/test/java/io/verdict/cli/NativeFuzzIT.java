@@ -271,7 +271,8 @@ class NativeFuzzIT {
         int loopIndex,
         int loopCount,
         int groupId) {}
-    byte[] hello = Codec.of(Hello.class).encode(new Hello(1, 1, false, 0, 1, 0));
+    byte[] hello =
+        Codec.of(Hello.class).encode(new Hello(Versions.OLDEST, Versions.LATEST, false, 0, 1, 0));
     return Bytes.concat(
         Ints.toByteArray(NATIVE_MAGIC), createFrame(Bytes.concat(new byte[] {0}, hello)));
   }

@@ -10,6 +10,7 @@ import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.ForwardingLoop;
 import io.verdict.protocol.net.Peer;
+import io.verdict.protocol.net.Versions;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
@@ -149,7 +150,7 @@ final class ImpairedLoop extends ForwardingLoop<EventLoop> {
     public void send(Message message) {
       if (isDelaying()) {
         // The caller may reuse the message's arrays.
-        byte[] bytes = MessageCodec.INSTANCE.encode(message);
+        byte[] bytes = MessageCodec.INSTANCE.encode(message, Versions.LATEST);
         delayOutput(() -> connection.send(MessageCodec.INSTANCE.decode(bytes)));
       } else {
         connection.send(message);

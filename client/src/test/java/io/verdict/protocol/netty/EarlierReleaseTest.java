@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
 import io.verdict.client.VerdictProducer;
-import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
-import java.util.UUID;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
@@ -26,15 +23,13 @@ class EarlierReleaseTest {
               Map.of("bootstrap.servers", address, "quorum.timeout.ms", 1),
               new StringSerializer(),
               new StringSerializer());
-      var endpoint = new Handshake.Endpoint(new NodeIdentity(UUID.randomUUID(), 1, 1, 1), 0, 1);
-      byte[] acceptance =
-          ByteBufUtil.getBytes(new Handshake.Acceptance(Versions.V1, endpoint).encodeFrame());
+      String reason = "No common wire version: the initiator supports 3 to 4, the acceptor 1 to 2";
+      byte[] rejection = ByteBufUtil.getBytes(new Handshake.Rejection(reason).encodeFrame());
       try (Socket connection = node.accept()) {
         assertThat(connection.getInputStream().read()).isNotNegative();
-        connection.getOutputStream().write(acceptance);
+        connection.getOutputStream().write(rejection);
 
-        assertThatThrownBy(opened::join)
-            .hasMessageContaining("This client is newer than the node at " + address);
+        assertThatThrownBy(opened::join).hasMessageContainingAll(address, reason);
       }
     }
   }

@@ -270,8 +270,9 @@ public final class ClusterClient implements ClusterView, AutoCloseable {
 
     adminRequests.checkTimeouts();
     confirmations.failRequestsBefore(loop.getMonotonicNanos() - getTiming().getQuorumLeaseNanos());
-    subscriptions.sendPeriodicPolls(
-        confirmations.hasRequests() ? getLeaderId(GroupIds.METADATA) : NodeIdentity.NO_NODE);
+    if (confirmations.hasRequests()) {
+      subscriptions.pollController(getLeaderId(GroupIds.METADATA));
+    }
   }
 
   /** Until a controller has sent the brokers, no other node can carry a tunnel to it. */

@@ -7,7 +7,6 @@ import io.verdict.protocol.message.ControllerMessage.Subscribe;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +29,6 @@ final class ControllerSubscriptions {
 
     /** The monotonic time of the latest poll that every further announcement follows. */
     long answeredPollNanos = NEVER;
-
-    /** A controller of wire version 1 ends its periodic announcements at the first poll. */
-    boolean needsPolls;
 
     Subscription(int nodeId) {
       this.nodeId = nodeId;
@@ -72,18 +68,16 @@ final class ControllerSubscriptions {
     subscriptions.forEach(this::sendPoll);
   }
 
-  /** Polls {@code nodeId}, and the controllers that announce nothing otherwise. */
-  void sendPeriodicPolls(int nodeId) {
-    for (Subscription subscription : subscriptions) {
-      if (subscription.nodeId == nodeId || subscription.needsPolls) {
-        sendPoll(subscription);
-      }
+  void pollController(int nodeId) {
+    Subscription subscription = findSubscription(nodeId);
+    if (subscription != null) {
+      sendPoll(subscription);
     }
   }
 
   private void sendPoll(Subscription subscription) {
     if (subscription.connection != null) {
-      subscription.needsPolls = !subscription.connection.supportsVersion(Versions.V2);
+
       subscription.connection.send(new Poll(loop.getMonotonicNanos()));
     }
   }

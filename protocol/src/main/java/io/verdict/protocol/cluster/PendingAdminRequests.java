@@ -11,7 +11,6 @@ import io.verdict.protocol.message.ControllerMessage.OrderedAdminRequest;
 import io.verdict.protocol.metadata.AdminOperation;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,8 +144,7 @@ final class PendingAdminRequests implements ClusterView.Listener {
       }
       int timeoutMillis = (int) Math.min(remainingMillis, Integer.MAX_VALUE);
       AdminRequest request = new AdminRequest(requestId, operation, validateOnly, timeoutMillis);
-      leader.send(
-          leader.supportsVersion(Versions.V2) ? new OrderedAdminRequest(request, order) : request);
+      leader.send(new OrderedAdminRequest(request, order));
       return true;
     }
 

@@ -35,9 +35,12 @@ public record MetadataDelta(List<Change> changes) {
 
   /** One change. */
   public sealed interface Change {
-    /** Returns the first of {@link Versions} that has this change. Older clients do not get it. */
+    /**
+     * Returns the first supported one of {@link Versions} that has this change. Older clients do
+     * not get it.
+     */
     default int getMinVersion() {
-      return Versions.V1;
+      return Versions.OLDEST;
     }
   }
 
@@ -78,12 +81,7 @@ public record MetadataDelta(List<Change> changes) {
 
   /** Raises the cluster version, or publishes the timing that clients use. */
   @Tag(9)
-  public record SetClusterSettings(int clusterVersion, Timing timing) implements Change {
-    @Override
-    public int getMinVersion() {
-      return Versions.V2;
-    }
-  }
+  public record SetClusterSettings(int clusterVersion, Timing timing) implements Change {}
 
   /** Replaces the list of impaired brokers. */
   @Tag(15)
@@ -94,21 +92,11 @@ public record MetadataDelta(List<Change> changes) {
               .map(each -> new Impairment(each.nodeId(), each.cause(), each.demoted(), ""))
               .toList());
     }
-
-    @Override
-    public int getMinVersion() {
-      return Versions.V2;
-    }
   }
 
   /** Sets the replicas that a reassignment has added to a partition, until they are voters. */
   @Tag(16)
-  public record SetAddingReplicas(int groupId, List<Integer> nodeIds) implements Change {
-    @Override
-    public int getMinVersion() {
-      return Versions.V3;
-    }
-  }
+  public record SetAddingReplicas(int groupId, List<Integer> nodeIds) implements Change {}
 
   /**
    * Replaces the group ids for which a recovery found no replica.
@@ -116,24 +104,14 @@ public record MetadataDelta(List<Change> changes) {
    * @param bounds in ascending order, each range's first id and the id after its last
    */
   @Tag(17)
-  public record SetUnlocatedGroups(List<Integer> bounds) implements Change {
-    @Override
-    public int getMinVersion() {
-      return Versions.V3;
-    }
-  }
+  public record SetUnlocatedGroups(List<Integer> bounds) implements Change {}
 
   /**
    * Reserves the unused group ids below {@code endGroupId} for the next entry. Unlike those below
    * {@link SetNextGroupId}, they do not count as deleted.
    */
   @Tag(18)
-  public record ReserveGroupIds(int endGroupId) implements Change {
-    @Override
-    public int getMinVersion() {
-      return Versions.V3;
-    }
-  }
+  public record ReserveGroupIds(int endGroupId) implements Change {}
 
   /** A change to {@link AccessMetadata}. It is never sent to clients. */
   public sealed interface AccessChange extends Change {}

@@ -10,6 +10,10 @@ public final class Versions {
   public static final int V2 = 2;
   public static final int V3 = 3;
   public static final int V4 = 4;
+
+  /** The lowest version that this release speaks and writes. It still reads the data of all. */
+  public static final int OLDEST = V3;
+
   public static final int LATEST = V4;
 
   private Versions() {}

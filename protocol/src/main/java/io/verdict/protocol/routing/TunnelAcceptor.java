@@ -11,7 +11,6 @@ import io.verdict.protocol.message.TunnelMessage.TunnelOpened;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.ConnectionHandler;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.Versions;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one event loop of a node the relay and the target of other processes' tunnels. */
@@ -53,7 +52,7 @@ public final class TunnelAcceptor {
         isAdmissible(origin, request)
             ? topology.getConnection(request.targetId(), request.groupId())
             : null;
-    if (target == null || target instanceof Tunnel || !target.supportsVersion(Versions.V2)) {
+    if (target == null || target instanceof Tunnel || !target.isOpen()) {
       origin.send(new CloseTunnel(request.tunnelId()));
       return;
     }

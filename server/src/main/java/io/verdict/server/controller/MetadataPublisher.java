@@ -18,8 +18,6 @@ import java.util.Map;
 
 /** Sends a controller's subscribers its leaderships and its committed metadata. */
 final class MetadataPublisher {
-  /** Above this rate, the producers of wire version 1 are told to poll less often. */
-  private static final int MAX_POLLS_PER_SECOND = 6_500;
 
   private static final class Subscriber {
     boolean isPolling;
@@ -60,8 +58,8 @@ final class MetadataPublisher {
       subscriber.isPolling = true;
       subscriber.nextAnnouncementNanos = Long.MAX_VALUE;
     }
-    int intervalMillis = subscribers.size() * 1_000 / MAX_POLLS_PER_SECOND;
-    connection.send(new PollResponse(request.requestNanos(), intervalMillis));
+
+    connection.send(new PollResponse(request.requestNanos(), 0));
     connection.send(createAnnouncement(loop.getMonotonicNanos()));
   }
 

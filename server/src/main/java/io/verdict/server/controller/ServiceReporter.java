@@ -8,7 +8,6 @@ import io.verdict.protocol.message.Message;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ReplicationTiming;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.health.PeerMonitor;
@@ -58,12 +57,12 @@ public final class ServiceReporter {
     sendToControllers(context.cluster(), report);
   }
 
-  /** Skips the controllers that are unconnected, or know only wire version 1. */
+  /** Skips the controllers that are unconnected. */
   static void sendToControllers(ClusterView cluster, Message message) {
     for (ClusterDescription.Controller controller :
         Objects.requireNonNull(cluster.getDescription()).controllers()) {
       Connection connection = cluster.getConnection(controller.nodeId(), GroupIds.METADATA);
-      if (connection != null && connection.isOpen() && connection.supportsVersion(Versions.V2)) {
+      if (connection != null && connection.isOpen()) {
         connection.send(message);
       }
     }

@@ -6,7 +6,6 @@ import io.verdict.protocol.message.NodeMessage.GetWallClock;
 import io.verdict.protocol.message.NodeMessage.WallClockReport;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.runtime.LoopContext;
 import java.util.HashMap;
 import java.util.List;
@@ -76,10 +75,8 @@ final class ControllerClocks {
     for (ClusterDescription.Controller controller : listControllers()) {
       Connection connection =
           context.cluster().getConnection(controller.nodeId(), GroupIds.METADATA);
-      if (connection != null && connection.supportsVersion(Versions.V3)) {
+      if (connection != null && connection.isOpen()) {
         connection.send(new GetWallClock());
-      } else if (connection != null && connection.isOpen()) {
-        recordClock(controller.nodeId(), getLocalMillis());
       }
     }
   }

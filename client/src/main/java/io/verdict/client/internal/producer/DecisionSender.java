@@ -15,7 +15,6 @@ import io.verdict.protocol.message.CoordinatorMessage.CommitWithDeadline;
 import io.verdict.protocol.message.GatewayMessage.CommitPart;
 import io.verdict.protocol.message.GatewayMessage.WritesAcknowledged;
 import io.verdict.protocol.message.Message;
-import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.AbortReason;
@@ -63,7 +62,7 @@ final class DecisionSender {
     }
     Message commit = createCommit(transaction);
     // The request also names the participants of earlier flushes.
-    byte[] encodedCommit = MessageCodec.INSTANCE.encode(commit);
+    byte[] encodedCommit = view.encodeForLeader(commit);
     if (encodedCommit.length > CommitPart.MAX_REQUEST_BYTES || !transaction.markCommitSent()) {
       return;
     }

@@ -6,7 +6,6 @@ import io.verdict.client.internal.routing.GatewayClient;
 import io.verdict.protocol.ErrorCode;
 import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.metadata.ClusterDescription;
-import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.EventLoop;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -103,15 +102,12 @@ public final class ProducerOpener implements GatewayClient.Listener {
               clusterId));
       return;
     }
-    Address outdatedAddress = cluster.getOutdatedNodeAddress();
-    if (!cluster.isClusterUpgraded()
-        && (outdatedAddress != null || cluster.getMetadata().getVersion() > 0)) {
+
+    if (!cluster.isClusterUpgraded() && cluster.getMetadata().getVersion() > 0) {
       opened.completeExceptionally(
           new VerdictException(
               ErrorCode.TIMED_OUT,
-              "This client is newer than "
-                  + (outdatedAddress == null ? "the cluster" : "the node at " + outdatedAddress)
-                  + ". Upgrade all nodes before the producers: the cluster did not reach version 2"
+              "This client is newer than the cluster. Upgrade all nodes before the producers: the cluster did not reach version 2"
                   + suffix,
               clusterId));
       return;

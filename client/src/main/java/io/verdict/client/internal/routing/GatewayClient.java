@@ -24,7 +24,6 @@ import io.verdict.protocol.message.MessageCodec;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.metadata.ClusterMetadata;
-import io.verdict.protocol.net.Address;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Versions;
@@ -172,11 +171,6 @@ public final class GatewayClient implements GatewayPool.Owner {
     return pool.getLastError();
   }
 
-  /** Returns the latest node that ran an earlier release than this client needs. */
-  public @Nullable Address getOutdatedNodeAddress() {
-    return pool.getOutdatedNodeAddress();
-  }
-
   /** Requires {@link #canSend}. */
   public ReturnAddress getReturnAddress() {
     return pool.getReturnAddress();
@@ -192,7 +186,7 @@ public final class GatewayClient implements GatewayPool.Owner {
     if (!canSend()) {
       return false;
     }
-    sendToGateway(new Forward(groupId, MessageCodec.INSTANCE.encode(message)));
+    sendToGateway(new Forward(groupId, encodeForLeader(message)));
     return true;
   }
 
@@ -211,7 +205,7 @@ public final class GatewayClient implements GatewayPool.Owner {
    */
   public void sendToLeaders(int[] groupIds, Message message) {
     if (pool.getActiveConnection() != null && isClusterUpgraded()) {
-      Message ping = new ForwardToLeaders(groupIds, MessageCodec.INSTANCE.encode(message));
+      Message ping = new ForwardToLeaders(groupIds, encodeForLeader(message));
       sendToGateway(ping);
       Connection bypass = pool.getBypassConnection();
       if (bypass != null) {
@@ -292,6 +286,11 @@ public final class GatewayClient implements GatewayPool.Owner {
     controllerRouteNanos = loop.getMonotonicNanos();
     retries.resendRequests(request -> true, RetryScheduler.Cause.RESET);
     listener.onRouteChange();
+  }
+
+  /** A gateway forwards the bytes unchanged, and any leader supports the cluster version. */
+  public byte[] encodeForLeader(Message message) {
+    return MessageCodec.INSTANCE.encode(message, getMetadata().getClusterVersion());
   }
 
   public boolean isClusterUpgraded() {

@@ -28,7 +28,6 @@ import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.NodeIdentity;
 import io.verdict.protocol.net.TransportRules;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ClientTiming;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +73,6 @@ final class GatewayPool {
   private @Nullable Link active;
   private @Nullable Link standby;
   private @Nullable String lastError;
-  private @Nullable Address outdatedNodeAddress;
 
   /** The attempts since the pool last needed no connection. */
   private int attemptCount;
@@ -115,10 +113,6 @@ final class GatewayPool {
   /** Returns the address and cause of the latest connection failure. */
   @Nullable String getLastError() {
     return lastError;
-  }
-
-  @Nullable Address getOutdatedNodeAddress() {
-    return outdatedNodeAddress;
   }
 
   /**
@@ -343,9 +337,7 @@ final class GatewayPool {
       NodeIdentity identity = opened.getPeer().node();
       if (identity == null || !isInCluster(identity.clusterId())) {
         failLink("another cluster answered: " + identity);
-      } else if (!opened.supportsVersion(Versions.V2)) {
-        outdatedNodeAddress = address;
-        failLink("the node runs an earlier release; upgrade all nodes before the producers");
+
       } else {
         nodeId = identity.nodeId();
         opened.send(new AttachProducer(owner.startSubscription(active != null)));

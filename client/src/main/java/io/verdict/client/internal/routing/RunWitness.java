@@ -14,7 +14,6 @@ import io.verdict.protocol.net.ConnectionHandler.CloseReason;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.ForwardingLoop;
 import io.verdict.protocol.net.NodeIdentity;
-import io.verdict.protocol.net.Versions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +75,7 @@ public final class RunWitness extends ForwardingLoop<EventLoop> {
 
   private void reportRuns(Connection connection) {
     NodeIdentity node = connection.getPeer().node();
-    if (node == null || !connection.supportsVersion(Versions.V3)) {
+    if (node == null) {
       return;
     }
     BrokerMetadata broker = metadata.get().getBroker(node.nodeId());

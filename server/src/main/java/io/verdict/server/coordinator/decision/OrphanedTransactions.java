@@ -13,7 +13,6 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.metadata.ClusterDescription;
 import io.verdict.protocol.net.Clock;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.transaction.TransactionId;
 import io.verdict.server.coordinator.state.TransactionRegistry;
 import io.verdict.server.runtime.LoopContext;
@@ -109,9 +108,7 @@ public final class OrphanedTransactions {
         requireNonNull(cluster.getDescription()).controllers()) {
       Connection connection =
           peer.nodeId() == nodeId ? null : cluster.getConnection(peer.nodeId(), shardGroupId);
-      if (connection != null
-          && connection.isWritable()
-          && connection.supportsVersion(Versions.V3)) {
+      if (connection != null && connection.isWritable() && connection.isOpen()) {
         connection.send(new TransactionAges(GroupIds.getShard(shardGroupId), ages));
       }
     }

@@ -9,7 +9,6 @@ import io.verdict.protocol.message.BrokerMessage.ListConsumerGroups;
 import io.verdict.protocol.metadata.BrokerMetadata;
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
 import io.verdict.server.runtime.LoopContext;
 import java.util.ArrayList;
@@ -99,12 +98,7 @@ final class GroupDirectory {
     if (connection == null || !connection.isOpen()) {
       return false;
     }
-    if (connection.supportsVersion(Versions.V3)) {
-      connection.send(request);
-    } else {
-      // The client gets the groups of an earlier release's broker only from that broker.
-      handlePage(createPage(request, List.of()));
-    }
+    connection.send(request);
     return true;
   }
 

@@ -24,7 +24,6 @@ import io.verdict.protocol.message.CoordinatorMessage.TransactionRegistration;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionStatus;
 import io.verdict.protocol.message.CoordinatorMessage.TransactionUsage;
 import io.verdict.protocol.message.Message;
-import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.EventLoop;
 import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.NodeTiming;
@@ -122,7 +121,7 @@ public final class ShardClient {
     requests =
         new RequestTable<>(
             RetryScheduler.followCluster(loop, cluster, RetryScheduler.Backoff.DEFAULT),
-            (request, cause) -> sendRequest(request.getGroupId(), request.message, dispatcher));
+            (request, cause) -> cluster.sendToLeader(request.getGroupId(), request.message));
     writes = new RequestBatcher<>(loop, this::registerWrites);
     loop.scheduleRepeating(cluster.getTiming().getRoundTripNanos(), this::expireWaiters);
   }
@@ -213,7 +212,7 @@ public final class ShardClient {
         error -> callback.accept(error == ErrorCode.DISK_FULL ? ErrorCode.NO_QUORUM : error));
   }
 
-  /** Decides nothing. A leader of an earlier release is not asked, and shows no decision. */
+  /** Decides nothing. */
   public void getTransactionStatus(
       TransactionId id, Consumer<@Nullable TransactionStatus> callback) {
     long requestId = loop.getRandom().nextLong();
@@ -303,35 +302,6 @@ public final class ShardClient {
             callback));
     pendingCount++;
     requests.addRequest(key, GroupIds.getShardGroupId(shard), message, waiters);
-  }
-
-  /**
-   * A leader of an earlier release tracks no epoch, so its answers about registrations are known.
-   */
-  private boolean sendRequest(int groupId, Message message, MessageDispatcher dispatcher) {
-    Message untrackedAnswer;
-    if (message instanceof RegisterTransaction request) {
-      untrackedAnswer = new RegistrationResult(request.requestId(), ErrorCode.NONE);
-    } else if (message instanceof GetTransactionUsage request) {
-      untrackedAnswer = new TransactionUsage(request.requestId(), ErrorCode.NONE, false);
-    } else if (message instanceof GetNumberedStatus request) {
-      untrackedAnswer =
-          new NumberedStatus(
-              request.requestId(),
-              new TransactionStatus(request.transactionId(), ErrorCode.NONE, null, 0));
-    } else {
-      return cluster.sendToLeader(groupId, message);
-    }
-    Connection connection = cluster.getConnection(cluster.getLeaderId(groupId), groupId);
-    if (connection == null || !connection.isOpen()) {
-      return false;
-    }
-    if (connection.supportsVersion(Versions.V3)) {
-      connection.send(message);
-    } else {
-      loop.execute(() -> dispatcher.onMessage(connection, untrackedAnswer));
-    }
-    return true;
   }
 
   private void handleResponse(Object key, ErrorCode error, Message response) {

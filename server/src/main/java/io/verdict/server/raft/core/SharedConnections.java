@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.verdict.protocol.net.Connection;
 import io.verdict.protocol.net.Peer;
-import io.verdict.protocol.net.Versions;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -23,8 +22,7 @@ final class SharedConnections {
   /** A heartbeat identifies the connection that a peer monitors, and reopens when it fails. */
   void recordHeartbeat(Connection connection) {
     Peer peer = connection.getPeer();
-    if (requireNonNull(peer.node()).nodeId() < localNodeId
-        && connection.supportsVersion(Versions.V2)) {
+    if (requireNonNull(peer.node()).nodeId() < localNodeId && connection.isOpen()) {
       Connection previous = connectionsByPeer.put(peer, connection);
       if (previous != null && !previous.equals(connection)) {
         previous.close(); // The peer has closed it, but a failed link does not report that.

@@ -6,7 +6,6 @@ import io.verdict.protocol.message.RaftMessage.HealthReport;
 import io.verdict.protocol.metadata.Impairment;
 import io.verdict.protocol.metadata.Impairment.Cause;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.protocol.timing.ElectionTiming;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Membership;
@@ -167,7 +166,7 @@ public final class GroupHealth {
     handleReport(host.getNodeId(), report);
     for (int peerId : peerIds) {
       Connection connection = host.getOpenConnection(peerId, replica.getGroupId());
-      if (connection != null && connection.supportsVersion(Versions.V2)) {
+      if (connection != null) {
         connection.send(report);
       }
     }

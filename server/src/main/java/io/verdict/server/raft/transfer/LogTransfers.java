@@ -8,7 +8,6 @@ import io.verdict.protocol.message.RaftMessage.FetchedStartOffset;
 import io.verdict.protocol.message.RaftMessage.GroupMessage;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
 import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.raft.GroupLog;
 import io.verdict.server.raft.core.RaftHost;
 import io.verdict.server.raft.core.RaftReplica;
@@ -119,7 +118,7 @@ public final class LogTransfers {
 
   public void requestStartOffset(int leaderId, LongConsumer callback) {
     Connection connection = host.getOpenConnection(leaderId, replica.getGroupId());
-    if (connection != null && connection.supportsVersion(Versions.V3)) {
+    if (connection != null) {
       startOffsetCallback = callback;
       connection.send(new FetchStartOffset(replica.getGroupId(), replica.getTerm()));
     }

@@ -7,8 +7,6 @@ import io.verdict.protocol.log.GroupIds;
 import io.verdict.protocol.message.RaftMessage.FetchSnapshot;
 import io.verdict.protocol.message.RaftMessage.RetainLog;
 import io.verdict.protocol.message.RaftMessage.SnapshotChunk;
-import io.verdict.protocol.net.Connection;
-import io.verdict.protocol.net.Versions;
 import io.verdict.server.raft.LogStore;
 import io.verdict.server.raft.Snapshot;
 import io.verdict.server.raft.StateMachine;
@@ -130,8 +128,7 @@ public final class SnapshotDownload {
   }
 
   private boolean canResumeFrom(int nodeId) {
-    Connection connection = host.getOpenConnection(nodeId, replica.getGroupId());
-    return connection != null && connection.supportsVersion(Versions.V2);
+    return host.getOpenConnection(nodeId, replica.getGroupId()) != null;
   }
 
   void handleChunk(SnapshotChunk chunk) {
